@@ -18,10 +18,6 @@ const (
 	// An estimate of what startSend adds to the body of a request.
 	sendOverheadBytes = 36
 	minResendDelay    = 10 * time.Millisecond
-	// This many confirmations restore one resend of Options.ResendBudget.
-	confirmationsPerResend = 200
-	// The budget does not apply to a client with so few unfinished requests.
-	maxExemptRequestCount = 256
 )
 
 // A dispatcher applies the retry rule (docs/applications/retries.md) to all requests. It is a state machine without I/O.
@@ -37,8 +33,7 @@ type dispatcher struct {
 	lastTag        uint64
 	highestToken   []byte
 	resendBudget   int
-	// The number of confirmations that would restore the whole budget.
-	resendDebt int64
+	resendPacer    resendPacer
 	// Buffers of startSend.
 	sendFields        pb.Transaction
 	encodedSendFields []byte
@@ -47,7 +42,7 @@ type dispatcher struct {
 func newDispatcher(endpoints *endpointSet, options Options) *dispatcher {
 	return &dispatcher{
 		endpointSet: endpoints, requests: map[*request]struct{}{},
-		nextExpiryTime: never, resendBudget: options.ResendBudget,
+		nextExpiryTime: never, resendBudget: options.ResendBudget, resendPacer: resendPacer{maxResendCredit},
 	}
 }
 
@@ -92,7 +87,7 @@ func (d *dispatcher) abandonStalledSends(e *endpoint, now time.Duration) {
 	stallDuration := (now - e.silentSince) / silenceTimeouts
 	isReplaced := e != d.current && len(e.sends) > 0
 	if isReplaced {
-		stallDuration = now - e.unconfirmedSince
+		stallDuration = e.getStallDuration(now)
 	}
 	if stallDuration < d.failoverTimeout {
 		return
@@ -119,13 +114,18 @@ func (d *dispatcher) abandonStalledSends(e *endpoint, now time.Duration) {
 func (d *dispatcher) resendDelayedRequests(now time.Duration) {
 	delayedRequests := d.delayedRequests
 	d.delayedRequests = nil
+	inFlightCount := len(d.requests) - len(delayedRequests)
 	for _, r := range delayedRequests {
 		if r.isFinished {
 			continue
 		}
-		if now < r.sendTime {
+		isRefused := r.lastFailure.GetAbortReason() == pb.AbortReason_OVERLOADED
+		if now < r.sendTime || isRefused && !d.resendPacer.permitResend(inFlightCount) {
 			d.delayedRequests = append(d.delayedRequests, r)
-		} else if e := d.chooseAlternative(r, now); e != nil {
+			continue
+		}
+		inFlightCount++
+		if e := d.chooseAlternative(r, now); e != nil {
 			e.writeBatch(d.startSend(nil, r, e, now), now)
 		} else {
 			d.queuedRequests = append(d.queuedRequests, r)
@@ -227,9 +227,7 @@ func (d *dispatcher) handleFinalAnswer(r *request, answer *pb.Answer, now time.D
 	}
 	switch answer.Outcome {
 	case pb.Outcome_COMMITTED, pb.Outcome_REJECTED, pb.Outcome_SNAPSHOT, pb.Outcome_ID_CONFLICT, pb.Outcome_EXPIRED:
-		if d.resendDebt > 0 {
-			d.resendDebt--
-		}
+		d.resendPacer.recordConfirmation()
 		if answer.Outcome == r.provisionalOutcome {
 			r.provisionalOutcome = pb.Outcome_OUTCOME_UNSPECIFIED
 		}
@@ -257,14 +255,14 @@ func (d *dispatcher) handleFailedSend(r *request, answer *pb.Answer, now time.Du
 		d.interruptRequest(r, "the pinned snapshot has expired", nil)
 		return
 	}
-	// A request that may have taken effect is always resent, because only that settles it.
-	isRefused := answer.AbortReason == pb.AbortReason_OVERLOADED && r.abortCount == r.sendCount
-	if isRefused && len(d.requests) > maxExemptRequestCount {
-		if (d.resendDebt+confirmationsPerResend-1)/confirmationsPerResend >= int64(d.resendBudget) {
+	if answer.AbortReason == pb.AbortReason_OVERLOADED {
+		d.resendPacer.recordRefusal()
+		exceedsBudget := len(d.delayedRequests) >= d.resendBudget && len(d.requests) > maxExemptRequestCount
+		// A request that may have taken effect is always resent, because only that settles it.
+		if exceedsBudget && r.abortCount == r.sendCount {
 			d.interruptRequest(r, "the cluster is overloaded, and the resend budget is exhausted", nil)
 			return
 		}
-		d.resendDebt += confirmationsPerResend
 	}
 	d.scheduleResend(r, maxDuration(time.Duration(answer.RetryAfterMs)*time.Millisecond, minResendDelay), now)
 }

@@ -24,6 +24,8 @@ type simulation struct {
 	transferTime time.Duration
 	// This delays all answers on the connection that gets the requests.
 	backlogDelay time.Duration
+	// This node accepts no further connection.
+	deadName string
 }
 
 type simulatedConnection struct {
@@ -75,7 +77,7 @@ func (s *simulation) advanceTime(duration time.Duration, writeCount int) (needsT
 		needsTick = s.handleTick(s.now)
 		for _, e := range append(s.endpoints, s.secondConnection) {
 			c, isConnected := e.connection.(*simulatedConnection)
-			for e.isOpen = isConnected; isConnected && len(c.answers) > 0 && c.answers[0].time <= s.now; {
+			for e.isOpen = isConnected && (e.isOpen || e.name != s.deadName); isConnected && len(c.answers) > 0 && c.answers[0].time <= s.now; {
 				s.handleAnswers(e, []*pb.Answer{c.answers[0].answer}, s.now)
 				c.answers = c.answers[1:]
 			}
@@ -113,6 +115,14 @@ func TestEndpointChoiceFollowsLatency(t *testing.T) {
 			t.Fatalf("at %v the current endpoint is %s, expected %s", s.now, s.current.name, step.expected)
 		}
 	}
+}
+
+func TestDeadNodeIsLeftBeforeTheFailoverTimeout(t *testing.T) {
+	s := newSimulation()
+	s.advanceTime(time.Second, 1)
+	s.latencies["near:1"], s.deadName = time.Hour, "near:1"
+	s.advanceTime(650*time.Millisecond, 1)
+	expectEqual(t, []any{s.current.name, len(s.endpoints[0].sends)}, []any{"far:1", 0})
 }
 
 func TestOwnBacklogCausesNoFailover(t *testing.T) {

@@ -46,9 +46,11 @@ type endpoint struct {
 
 	// Since when a confirmation, the confirmation of a probe, and any message are due.
 	unconfirmedSince, probedSince, silentSince time.Duration
-	slowSince, healthySince                    time.Duration
-	confirmationTime                           time.Duration
-	nextConnectTime, nextProbeTime             time.Duration
+	// Only then is silence not due to the client's own backlog.
+	awaitsSecondConnection         bool
+	slowSince, healthySince        time.Duration
+	confirmationTime               time.Duration
+	nextConnectTime, nextProbeTime time.Duration
 	// When the last confirmed probe was sent, and the moving average of the latency of probes.
 	confirmedProbeTime, probeLatency time.Duration
 }
@@ -66,6 +68,14 @@ func (e *endpoint) resetState() *endpoint {
 func (e *endpoint) expectAnswer(now time.Duration) {
 	e.unconfirmedSince = minDuration(e.unconfirmedSince, now)
 	e.silentSince = minDuration(e.silentSince, now)
+}
+
+// getStallDuration returns for how long a confirmation has been due. Silence may count twice.
+func (e *endpoint) getStallDuration(now time.Duration) time.Duration {
+	if !e.awaitsSecondConnection || now < e.silentSince {
+		return now - e.unconfirmedSince
+	}
+	return maxDuration(now-e.unconfirmedSince, 2*(now-e.silentSince))
 }
 
 func (e *endpoint) writeBatch(batch []byte, now time.Duration) {
@@ -218,11 +228,11 @@ func (s *endpointSet) getProbeInterval() time.Duration { return s.failoverTimeou
 func (s *endpointSet) probeAll(now time.Duration) { s.probeAllUntil = now + s.failoverTimeout }
 
 func (s *endpointSet) isConfirming(e *endpoint, now time.Duration) bool {
-	return now-e.confirmationTime < s.failoverTimeout
+	return maxDuration(now-e.confirmationTime, e.getStallDuration(now)) < s.failoverTimeout
 }
 
 func (s *endpointSet) hasFailed(e *endpoint, now time.Duration) bool {
-	return e.failure != "" || now-minDuration(e.unconfirmedSince, e.slowSince) >= s.failoverTimeout
+	return e.failure != "" || maxDuration(e.getStallDuration(now), now-e.slowSince) >= s.failoverTimeout
 }
 
 // findAlternative returns another healthy endpoint, or nil. Successive values of attempt select each in turn.
@@ -274,7 +284,8 @@ func (s *endpointSet) updateSecondConnection(now time.Duration, isIdle bool) {
 	isProbing := !isIdle && now < s.probeAllUntil
 	switch {
 	case e.connection == nil:
-		if isProbing && current.slowSince != never && now >= e.nextConnectTime {
+		isSilent := current.isOpen && now-current.silentSince >= s.getProbeInterval()
+		if isProbing && (isSilent || current.slowSince != never) && now >= e.nextConnectTime {
 			e.name, e.address = current.name, current.address
 			e.connection = s.openConnection(e)
 		}
@@ -286,6 +297,7 @@ func (s *endpointSet) updateSecondConnection(now time.Duration, isIdle bool) {
 }
 
 func (s *endpointSet) updateHealth(now time.Duration) {
+	s.current.awaitsSecondConnection = s.secondConnection.connection != nil && !s.secondConnection.isOpen
 	minDelay := never
 	for _, e := range s.endpoints {
 		if s.isConfirming(e, now) && e.confirmedProbeTime != -never {

@@ -20,9 +20,10 @@ type Options struct {
 	// Timeout bounds a call whose context has no deadline. The default is 10 s.
 	Timeout time.Duration
 	// FailoverTimeout is how long a node may confirm nothing before requests move to another. The default is 1 s.
+	// A node that does not respond at all gets half of it.
 	FailoverTimeout time.Duration
-	// ResendBudget is how many sends that an overloaded cluster refused may be resent in a row. The default is
-	// 5,000. A bulk loader, which prefers to wait, sets math.MaxInt.
+	// ResendBudget is how many requests that an overloaded cluster refused may wait for spare capacity. The default
+	// is 30,000. A bulk loader, which always prefers to wait, sets math.MaxInt.
 	ResendBudget int
 	// DisableDiscovery keeps the client from failing over to nodes that only the cluster has named.
 	DisableDiscovery bool
@@ -40,7 +41,7 @@ func (o *Options) applyDefaults() error {
 		o.FailoverTimeout = time.Second
 	}
 	if o.ResendBudget == 0 {
-		o.ResendBudget = 5000
+		o.ResendBudget = 30000
 	}
 	o.FailoverTimeout = minDuration(o.FailoverTimeout, maxTimeout)
 	return nil

@@ -28,7 +28,7 @@ struct ClientOptions {
   // The default for RequestOptions::timeout.
   std::chrono::milliseconds timeout{10'000};
   // Requests move to another endpoint if the current one confirms nothing, or is far slower than another, for
-  // this long.
+  // this long. A node that does not respond at all gets half of it.
   std::chrono::milliseconds failover_timeout{1'000};
   // While requests arrive faster than this, they are sent in batches, at this interval or down to half of it.
   // A request that finds the client idle is sent at once.
@@ -36,10 +36,10 @@ struct ClientOptions {
   // Bounds on unfinished requests. See Client::submit.
   size_t max_pending_requests = 250'000;
   size_t max_pending_bytes = size_t{256} << 20;
-  // How many sends that an overloaded cluster refused may be resent in a row. Every 200 confirmations restore
-  // one. Beyond this budget a refused request ends at once, with Result::retry_after set, unless the client
-  // has at most 256 unfinished requests. A bulk loader, which prefers to wait, sets SIZE_MAX.
-  size_t resend_budget = 5'000;
+  // How many requests that an overloaded cluster refused may wait for spare capacity. Beyond this budget a
+  // refused request ends at once, with Result::retry_after set, unless the client has at most 256 unfinished
+  // requests. A bulk loader, which always prefers to wait, sets SIZE_MAX.
+  size_t resend_budget = 150'000;
   // Called for each aborted send, also if a resend then commits. The rules of Callbacks apply.
   std::function<void(AbortReason)> on_abort;
   // Likewise for each send that a node answered as aborted or unknown.

@@ -7,28 +7,56 @@ from concurrent.futures import Future
 from ._options import ClientOptions
 from ._request import Request
 
-_CONFIRMATIONS_PER_TOKEN = 200
 # So few requests are no backlog.
 _MAX_EXEMPT_REQUEST_COUNT = 256
+_MAX_CREDIT = 1024
+# Resends pause while more than about 3% of the sends are refused.
+_REFUSAL_COST = 32
 
 
-class ResendBudget:
-    """A token bucket. The resend of a refused request takes a token, and confirmations return tokens."""
+class ResendPacer:
+    """Holds refused requests, and releases one per confirmation, so that they use only spare capacity."""
 
-    def __init__(self, max_token_count: int) -> None:
-        self._max_credit = self._credit = max_token_count * _CONFIRMATIONS_PER_TOKEN
+    def __init__(self, resend_budget: int) -> None:
+        self._resend_budget = resend_budget
+        self._credit = _MAX_CREDIT
+        self._requests: set[Request] = set()
+        # Those whose delay has passed.
+        self._due_requests: OrderedDict[Request, None] = OrderedDict()
 
     def record_confirmation(self) -> None:
-        if self._credit < self._max_credit:
+        if self._credit < _MAX_CREDIT:
             self._credit += 1
 
-    def permit_resend(self, unfinished_count: int) -> bool:
-        if unfinished_count <= _MAX_EXEMPT_REQUEST_COUNT:
-            return True
-        if self._credit < _CONFIRMATIONS_PER_TOKEN:
-            return False
-        self._credit -= _CONFIRMATIONS_PER_TOKEN
-        return True
+    def record_refusal(self) -> None:
+        self._credit = max(self._credit - _REFUSAL_COST, -_MAX_CREDIT)
+
+    def exceeds_budget(self, unfinished_count: int) -> bool:
+        return len(self._requests) >= self._resend_budget and unfinished_count > _MAX_EXEMPT_REQUEST_COUNT
+
+    def add_request(self, request: Request) -> None:
+        self._requests.add(request)
+
+    def mark_due(self, request: Request) -> bool:
+        """Return False if `request` does not wait here."""
+        if request in self._requests:
+            self._due_requests[request] = None
+        return request in self._requests
+
+    def remove_request(self, request: Request) -> None:
+        self._requests.discard(request)
+        self._due_requests.pop(request, None)
+
+    def take_request(self, unfinished_count: int) -> Request | None:
+        """Return a request that may be resent now."""
+        in_flight_count = unfinished_count - len(self._requests)
+        if not self._due_requests or (self._credit <= 0 and in_flight_count >= _MAX_EXEMPT_REQUEST_COUNT):
+            return None
+        if self._credit > 0:
+            self._credit -= 1
+        request = next(iter(self._due_requests))
+        self.remove_request(request)
+        return request
 
 
 class PendingBudget:

@@ -9,7 +9,7 @@ import time
 from collections import OrderedDict
 from collections.abc import Sequence
 
-from ._budget import PendingBudget, ResendBudget
+from ._budget import PendingBudget, ResendPacer
 from ._endpoints import Endpoint, EndpointSet
 from ._options import ClientOptions, convert_seconds
 from ._probe import MIN_PROBE_TAG
@@ -33,7 +33,7 @@ class Dispatcher:
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
         self.budget = PendingBudget(options)
         self._options = options
-        self._resend_budget = ResendBudget(options.resend_budget)
+        self._resend_pacer = ResendPacer(options.resend_budget)
         self._endpoints = EndpointSet(addresses, options, self)
         self._active_requests: set[Request] = set()
         self._queued_requests: OrderedDict[Request, None] = OrderedDict()
@@ -124,6 +124,7 @@ class Dispatcher:
                 endpoint.probe_latency.record_confirmation(answer.tag, time.monotonic())
         if has_confirmation and last_request is not None:
             self._endpoints.record_request_latency(last_request.first_send_time, time.monotonic())
+        self._queue_paced_requests()
         return has_confirmation
 
     def handle_stream_end(self, endpoint: Endpoint, is_denied: bool) -> None:
@@ -154,6 +155,7 @@ class Dispatcher:
         now = time.monotonic()
         for request in [request for request in self._active_requests if request.submission.deadline <= now]:
             self._end_unsettled(request, "the timeout passed")
+        self._queue_paced_requests()
         deadline = min((request.submission.deadline for request in self._active_requests), default=math.inf)
         self._schedule_expiry(max(deadline, now + _MIN_EXPIRY_INTERVAL))
 
@@ -166,9 +168,15 @@ class Dispatcher:
             self._is_send_scheduled = True
             asyncio.get_running_loop().call_soon(self.send_queued_requests)
 
+    def _queue_paced_requests(self) -> None:
+        while (request := self._resend_pacer.take_request(len(self._active_requests))) is not None:
+            self._queue_request(request)
+
     def _end_backoff(self, request: Request) -> None:
         if request not in self._active_requests:
             return
+        if self._resend_pacer.mark_due(request):
+            return self._queue_paced_requests()
         now = time.monotonic()
         # Every second resend of a long-failing request goes to another node, which may reach its shards.
         is_stuck = (
@@ -213,12 +221,12 @@ class Dispatcher:
             self._highest_token = token
         outcome = answer.outcome
         if outcome in _EXECUTED_OUTCOMES:
-            self._resend_budget.record_confirmation()
+            self._resend_pacer.record_confirmation()
             if outcome == request.provisional_outcome:
                 request.provisional_outcome = None
             self._end_request(request, request.decode_answer(answer))
         elif outcome == proto.SNAPSHOT:
-            self._resend_budget.record_confirmation()
+            self._resend_pacer.record_confirmation()
             self._end_request(request, request.decode_snapshot(answer))
         elif outcome == proto.NOT_FOUND:
             self._end_request(request, request.make_unknown("no outcome is stored under the request id"))
@@ -247,10 +255,14 @@ class Dispatcher:
             return self._end_unsettled(request, "the pinned snapshot has expired")
         if request.abort_reason is AbortReason.OVERLOADED:
             counts.refusal_count += 1
+            self._resend_pacer.record_refusal()
             # A request that may have taken effect is always resent, because only that settles it.
-            needs_token = request.submission.allow_resend and counts.abort_count == counts.send_count
-            if needs_token and not self._resend_budget.permit_resend(len(self._active_requests)):
+            needs_budget = request.submission.allow_resend and counts.abort_count == counts.send_count
+            if needs_budget and self._resend_pacer.exceeds_budget(len(self._active_requests)):
                 return self._end_unsettled(request, "the cluster is overloaded, and resend_budget is used up")
+            # A pin would expire behind a backlog.
+            if request.submission.kind is not RequestKind.PIN_RENEWAL:
+                self._resend_pacer.add_request(request)
         self._resend_or_end(request, request.retry_after)
 
     def _resend_or_end(self, request: Request, retry_after: float) -> None:
@@ -286,5 +298,6 @@ class Dispatcher:
         request.end_send()
         self._active_requests.remove(request)
         self._queued_requests.pop(request, None)
+        self._resend_pacer.remove_request(request)
         self.budget.release_capacity(request)
         request.on_final(result)

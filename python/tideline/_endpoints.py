@@ -222,7 +222,7 @@ class EndpointSet:
             is_overdue = now - endpoint.unconfirmed_since >= self._probe_interval
             if index < current_index or should_probe_all or is_overdue:
                 self._probe_if_due(endpoint, now)
-            is_silent = endpoint.is_open() and now - endpoint.silent_since >= self._failover_timeout
+            is_silent = endpoint.is_open() and now - endpoint.silent_since >= self._probe_interval
             self._update_second_connection(index, is_overdue, is_silent or endpoint is slow_endpoint, now)
         self._listener.send_queued_requests()
 
@@ -257,13 +257,18 @@ class EndpointSet:
                 second.probe_latency.expect_confirmation(now)
 
     def _is_stalled(self, endpoint: Endpoint, now: float) -> bool:
-        return now - endpoint.unconfirmed_since >= self._failover_timeout
+        second = endpoint.second_connection
+        # Otherwise silence may be due to the client's own backlog.
+        awaits_second = second is not None and second.stream is not None and not second.is_open()
+        silence = now - endpoint.silent_since if awaits_second else 0.0
+        return max(now - endpoint.unconfirmed_since, 2 * silence) >= self._failover_timeout
 
     def _is_failed(self, endpoint: Endpoint, now: float) -> bool:
         return bool(endpoint.error) or self._is_stalled(endpoint, now)
 
     def _is_confirming(self, endpoint: Endpoint, now: float) -> bool:
-        return endpoint.is_open() and now - endpoint.confirmation_time < self._failover_timeout
+        is_recent = now - endpoint.confirmation_time < self._failover_timeout
+        return endpoint.is_open() and is_recent and not self._is_stalled(endpoint, now)
 
     def _is_transferring(self, endpoint: Endpoint, now: float) -> bool:
         second = endpoint.second_connection

@@ -43,14 +43,15 @@ class ClientOptions:
     # The default time for all sends of a request together.
     timeout: float = 10.0
     # Requests move to another endpoint if the current one confirms nothing, or is far slower, for this long.
+    # A node that does not respond at all gets half of it.
     failover_timeout: float = 1.0
     # A new request waits while the unfinished ones reach either bound.
     max_pending_requests: int = 50_000
     max_pending_bytes: int = 48 << 20
-    # How many sends that an overloaded cluster refused may be resent in a row. Every 200 confirmations
-    # restore one. Beyond this budget a refused request ends at once, with retry_after set, unless the client
-    # has at most 256 unfinished requests. A bulk loader, which prefers to wait, sets sys.maxsize.
-    resend_budget: int = 5000
+    # How many requests that an overloaded cluster refused may wait for spare capacity. Beyond this budget a
+    # refused request ends at once, with retry_after set, unless the client has at most 256 unfinished
+    # requests. A bulk loader, which always prefers to wait, sets sys.maxsize.
+    resend_budget: int = 30_000
     # The cluster_id of the cluster file. Nothing is sent to a node with another one. None means that of the
     # first node that answers.
     cluster_id: str | None = None

@@ -70,6 +70,10 @@ void EndpointSet::assign_addresses(const std::vector<NodeAddress>& addresses) {
 Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
   destroy_ended_streams();
   if (const auto addresses = directory_.take_changed_addresses()) assign_addresses(*addresses);
+  for (const int index : candidates_) {
+    const Endpoint& second = endpoints_[index + kSecondOffset];
+    endpoints_[index].awaits_second_connection = second.stream && !second.is_open();
+  }
   const bool is_current_slow = mark_slow_endpoints(now);
   const int measured_index = current_index_;
   choose_current(now);
@@ -100,7 +104,7 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
     if (!is_later || should_probe_all) connect_if_due(index, now);
     const bool is_overdue = has_elapsed(endpoint.unconfirmed_since, probe_interval_, now);
     if (is_preferred || should_probe_all || is_overdue) probe_if_due(index, now);
-    const bool is_silent = endpoint.is_open() && has_elapsed(endpoint.silent_since, failover_timeout_, now);
+    const bool is_silent = endpoint.is_open() && has_elapsed(endpoint.silent_since, probe_interval_, now);
     update_second_connection(index, is_overdue, is_silent || (is_current_slow && index == measured_index),
                              now);
     is_idle &= endpoint.send_count == 0 && (!endpoint.stream || endpoint.is_open());
@@ -109,13 +113,19 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
          (is_idle ? probe_interval_ : std::min<Clock::duration>(probe_interval_ / 4, kReconnectInterval));
 }
 
+bool EndpointSet::is_stalled(const Endpoint& endpoint, Clock::time_point now) const {
+  return has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now) ||
+         (endpoint.awaits_second_connection &&
+          has_elapsed(endpoint.silent_since, failover_timeout_ / 2, now));
+}
+
 bool EndpointSet::is_failed(const Endpoint& endpoint, Clock::time_point now) const {
-  return !endpoint.error.empty() || has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
+  return !endpoint.error.empty() || is_stalled(endpoint, now);
 }
 
 bool EndpointSet::is_confirming(const Endpoint& endpoint, Clock::time_point now) const {
   return endpoint.is_open() && endpoint.confirmation_time &&
-         now - *endpoint.confirmation_time < failover_timeout_;
+         now - *endpoint.confirmation_time < failover_timeout_ && !is_stalled(endpoint, now);
 }
 
 bool EndpointSet::needs_discovered_nodes(Clock::time_point now) const {
@@ -204,8 +214,8 @@ void EndpointSet::choose_current(Clock::time_point now) {
 void EndpointSet::end_stream_if_stalled(int index, Clock::time_point now) {
   const Endpoint& endpoint = endpoints_[index];
   if (!endpoint.stream) return;
-  const bool blocks_requests = index != current_index_ && endpoint.send_count > 0 &&
-                               has_elapsed(endpoint.unconfirmed_since, failover_timeout_, now);
+  const bool blocks_requests =
+      index != current_index_ && endpoint.send_count > 0 && is_stalled(endpoint, now);
   if (is_transferring(index, now)) {
     if (blocks_requests && endpoint.send_count > endpoint.long_transfer_count)
       listener_.end_short_sends(index);

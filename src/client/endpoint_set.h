@@ -3,9 +3,10 @@
 // Only a confirmed answer shows that a node works: a node that is cut off from the cluster still answers
 // provisionally, and still aborts. If the current endpoint confirms nothing for a third of the failover
 // timeout, all endpoints get probes, which are look-ups on random shards. So a slow shard causes no failover.
-// After the whole timeout, requests move to the first endpoint that has confirmed a probe. Endpoints that
-// precede the current one are always probed, and get the requests back when they confirm. A later endpoint is
-// probed while its confirmation is overdue, so it never counts as failed without a probe.
+// After the whole timeout, or half of it without any message, requests move to the first endpoint that has
+// confirmed a probe. Endpoints that precede the current one are always probed, and get the requests back when
+// they confirm. A later endpoint is probed while its confirmation is overdue, so it never counts as failed
+// without a probe.
 //
 // A probe cannot pass a long transfer on its stream, and gRPC does not report the progress of a message. So
 // an overdue endpoint with a send that may take long is also probed on a second connection. While that
@@ -93,6 +94,8 @@ class EndpointSet {
     // Since when a confirmation is due, and since when any message is.
     std::optional<Clock::time_point> unconfirmed_since;
     std::optional<Clock::time_point> silent_since;
+    // Only then is silence not due to the client's own backlog.
+    bool awaits_second_connection = false;
     std::optional<Clock::time_point> confirmation_time;
     Clock::time_point connect_time;
     // For how long after connect_time update_endpoints has seen the stream not yet open.
@@ -110,6 +113,7 @@ class EndpointSet {
     void record_confirmation(Clock::time_point now);
   };
 
+  bool is_stalled(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_failed(const Endpoint& endpoint, Clock::time_point now) const;
   bool is_confirming(const Endpoint& endpoint, Clock::time_point now) const;
   bool needs_discovered_nodes(Clock::time_point now) const;

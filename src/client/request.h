@@ -92,6 +92,8 @@ class alignas(64) Request {
   bool intends_to_write = false;
   // The result of EndpointSet::record_send_start for the current send.
   bool is_long_transfer = false;
+  // It was refused, and waits for its resend.
+  bool is_paced = false;
   uint64_t age = 0;
   Clock::time_point deadline;
   // Until the first send, the earliest time for it.

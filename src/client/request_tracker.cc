@@ -1,6 +1,7 @@
 #include "client/request_tracker.h"
 
 #include <span>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "client/denial.h"
@@ -72,10 +73,26 @@ void RequestTracker::run_timers(Clock::time_point now) {
     Request* request = find_request(delayed_sends_.top().second);
     if (request != nullptr && !resend_to_alternative(*request, now)) queue_request(*request);
   }
+  queue_paced_requests(now);
+}
+
+void RequestTracker::queue_paced_requests(Clock::time_point now) {
+  next_paced_time_ = Clock::time_point::max();
+  for (; !paced_sends_.empty(); paced_sends_.pop()) {
+    const auto [send_time, tag] = paced_sends_.top();
+    Request* request = find_request(tag);
+    if (request == nullptr) continue;
+    if (send_time > now) next_paced_time_ = send_time;
+    if (send_time > now || !resend_pacer_.permit_resend(active_count_ - paced_count_)) return;
+    request->is_paced = false;
+    --paced_count_;
+    queue_request(*request);
+  }
 }
 
 Clock::time_point RequestTracker::get_next_timer() const {
-  return delayed_sends_.empty() ? next_expiry_time_ : std::min(next_expiry_time_, delayed_sends_.top().first);
+  const Clock::time_point time = std::min(next_expiry_time_, next_paced_time_);
+  return delayed_sends_.empty() ? time : std::min(time, delayed_sends_.top().first);
 }
 
 void RequestTracker::expire_requests(Clock::time_point now) {
@@ -193,7 +210,7 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
     case v1::COMMITTED:
     case v1::REJECTED:
     case v1::SNAPSHOT:
-      resend_budget_.record_confirmation();
+      resend_pacer_.record_confirmation();
       return end_request(request, batch, answer);
     case v1::NOT_FOUND:
       return end_request(request, Outcome::kUnknown, "no outcome is stored under the request id");
@@ -236,17 +253,21 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
   if (answer.cause == Cause::kSnapshotExpired &&
       (request.kind == RequestKind::kPinnedRead || request.kind == RequestKind::kPinRenewal))
     return end_unsettled(request, "the pinned snapshot has expired");
-  if (answer.abort_reason == AbortReason::kOverloaded) {
+  const bool is_refused = answer.abort_reason == AbortReason::kOverloaded;
+  if (is_refused) {
     ++request.counts.refusal_count;
+    resend_pacer_.record_refusal();
     // A request that may have taken effect is always resent, because only that settles it.
     const bool has_no_effect = request.counts.abort_count == request.counts.send_count;
-    if (has_no_effect && (!request.allow_resend || !resend_budget_.permit_resend(active_count_))) {
+    const bool exceeds_budget =
+        paced_count_ >= resend_budget_ && active_count_ > ResendPacer::kMaxExemptRequestCount;
+    if (has_no_effect && (!request.allow_resend || exceeds_budget)) {
       return end_unsettled(request, request.allow_resend
                                         ? "the cluster is overloaded, and resend_budget is used up"
                                         : "the cluster is overloaded, and resends are disabled");
     }
   }
-  resend_or_end(request, std::chrono::milliseconds(answer.retry_after_ms), now);
+  resend_or_end(request, std::chrono::milliseconds(answer.retry_after_ms), now, is_refused);
 }
 
 void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& status) {
@@ -285,14 +306,18 @@ void RequestTracker::end_short_sends(int endpoint_index) {
   }
 }
 
-void RequestTracker::resend_or_end(Request& request, Clock::duration retry_after, Clock::time_point now) {
+void RequestTracker::resend_or_end(Request& request, Clock::duration retry_after, Clock::time_point now,
+                                   bool is_refused) {
   if (!request.allow_resend) return end_unsettled(request, "resends are disabled");
   end_send(request);
   withdraw_provisional_answer(request);
   const Clock::time_point send_time =
       now + (retry_after > Clock::duration::zero() ? retry_after : draw_backoff(request.counts.send_count));
   if (send_time >= request.deadline) return end_unsettled(request, "the timeout allows no further send");
-  delayed_sends_.emplace(send_time, request.tag);
+  // A pin would expire behind a backlog.
+  request.is_paced = is_refused && request.kind != RequestKind::kPinRenewal;
+  paced_count_ += request.is_paced;
+  (request.is_paced ? paced_sends_ : delayed_sends_).emplace(send_time, request.tag);
 }
 
 void RequestTracker::end_all_requests() {
@@ -326,6 +351,7 @@ void RequestTracker::end_request(Request& request, const AnswerBatch& batch, con
 void RequestTracker::deliver_result(Request& request) {
   end_send(request);
   requests_[request.get_index()] = nullptr;
+  paced_count_ -= std::exchange(request.is_paced, false);
   if (request.callbacks.on_final) request.callbacks.on_final(result_);
   request.callbacks.on_provisional = nullptr;
   request.callbacks.on_rollback = nullptr;

@@ -8,7 +8,7 @@
 
 #include "client/endpoint_set.h"
 #include "client/request.h"
-#include "client/resend_budget.h"
+#include "client/resend_pacer.h"
 
 namespace tideline::client {
 
@@ -42,11 +42,13 @@ class RequestTracker final : public EndpointSet::Listener {
 
  private:
   using DelayedSend = std::pair<Clock::time_point, uint64_t>;
+  using DelayedSends = std::priority_queue<DelayedSend, std::vector<DelayedSend>, std::greater<>>;
 
   Request* find_request(uint64_t tag) const;
   void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
   void queue_request(const Request& request);
+  void queue_paced_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
   void start_send(Request& request, int endpoint_index, Clock::time_point now);
   void end_send(Request& request);
@@ -57,7 +59,8 @@ class RequestTracker final : public EndpointSet::Listener {
   void record_failed_send(Request& request, const AnswerView& answer);
   void handle_abort(Request& request, const AnswerView& answer, Clock::time_point now);
   // `retry_after` is the node's delay, or 0 if it gave none.
-  void resend_or_end(Request& request, Clock::duration retry_after, Clock::time_point now);
+  void resend_or_end(Request& request, Clock::duration retry_after, Clock::time_point now,
+                     bool is_refused = false);
   void end_denied_request(Request& request, const std::string& message);
   void end_unsettled(Request& request, std::string_view cause);
   void end_request(Request& request, Outcome outcome, std::string_view message);
@@ -68,13 +71,19 @@ class RequestTracker final : public EndpointSet::Listener {
   const Clock::duration alternative_delay_;
   const std::function<void(AbortReason)> on_abort_;
   const std::function<void(Cause)> on_failed_send_;
-  ResendBudget resend_budget_;
+  const size_t resend_budget_;
+  ResendPacer resend_pacer_;
   EndpointSet endpoints_;
   // Indexed by Request::get_index. An element is null unless its request is active.
   std::vector<Request*> requests_;
   size_t active_count_ = 0;
   std::deque<uint64_t> queued_tags_;
-  std::priority_queue<DelayedSend, std::vector<DelayedSend>, std::greater<>> delayed_sends_;
+  DelayedSends delayed_sends_;
+  // These also wait for resend_pacer_. The count omits the entries of ended requests.
+  DelayedSends paced_sends_;
+  size_t paced_count_ = 0;
+  // When the first of them becomes due. Only an answer or a timeout can release one that is due already.
+  Clock::time_point next_paced_time_ = Clock::time_point::max();
   // There is no timer per request: all requests are scanned when the earliest deadline may have passed.
   Clock::time_point next_expiry_time_ = Clock::time_point::max();
   std::vector<Request*> ended_requests_;

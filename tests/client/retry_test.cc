@@ -1,5 +1,5 @@
 // The outcome of requests on one node.
-#include "client/resend_budget.h"
+#include "client/resend_pacer.h"
 #include "client/test_support.h"
 
 namespace tideline::client {
@@ -168,14 +168,15 @@ TEST(RetryTest, HandsRefusalsToCallerBeyondResendBudget) {
   EXPECT_EQ(refused_count, kRequestCount - 256);
 }
 
-TEST(RetryTest, ResendBudgetCoversBurstAndRefills) {
-  ResendBudget budget(2);
-  EXPECT_TRUE(budget.permit_resend(1000));
-  EXPECT_TRUE(budget.permit_resend(1000));
-  EXPECT_FALSE(budget.permit_resend(1000));
-  for (int count = 0; count < 200; ++count) budget.record_confirmation();
-  EXPECT_TRUE(budget.permit_resend(1000));
-  EXPECT_FALSE(budget.permit_resend(1000));
+TEST(RetryTest, PacerResendsOncePerConfirmationAfterRefusalsEnd) {
+  ResendPacer pacer;
+  for (int count = 0; count < 100'000; ++count) pacer.record_refusal();
+  EXPECT_TRUE(pacer.permit_resend(255));
+  for (int count = 0; count < 1024; ++count) pacer.record_confirmation();
+  EXPECT_FALSE(pacer.permit_resend(256));
+  pacer.record_confirmation();
+  EXPECT_TRUE(pacer.permit_resend(256));
+  EXPECT_FALSE(pacer.permit_resend(256));
 }
 
 TEST(RetryTest, AbortedLookUpIsUnknown) {

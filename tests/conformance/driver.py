@@ -163,7 +163,7 @@ class Driver:
             cluster_id="",
             timeout_ms=timeout_ms,
             failover_timeout_ms=timeout_ms,
-            resend_budget=5000,
+            resend_budget=30_000,
             discover_nodes=True,
         )
         addresses = [getattr(endpoint, "address", endpoint) for endpoint in endpoints]

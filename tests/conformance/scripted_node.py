@@ -48,6 +48,7 @@ class ScriptedNode:
         self.script = script or ([COMMITTED],)
         self.description = proto.ClusterDescription(cluster_id=cluster_id, api_version=1)
         # "paused" answers no send, "isolated" confirms none, and "denying" refuses every call.
+        # "dead" is like "paused", and also answers no Describe.
         self.state = "serving"
         self.answer_delay = 0
         self.sends = []
@@ -83,6 +84,8 @@ class ScriptedNode:
 
     def _describe_cluster(self, request, context):
         self._check_role(context)
+        while self.state == "dead" and context.is_active():
+            time.sleep(0.01)
         self.description_count += 1
         return self.description.SerializeToString()
 
@@ -119,7 +122,7 @@ class ScriptedNode:
         else:
             self.send_times.append(time.monotonic())
             self.sends.append(send)
-        if state == "paused":
+        if state in ("paused", "dead"):
             return []
         if state == "isolated":
             return [SNAPSHOT] if send.read_options.mode == proto.ReadOptions.LOCAL else [PROVISIONAL, UNKNOWN]

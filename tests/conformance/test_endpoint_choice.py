@@ -48,6 +48,15 @@ def test_crash_causes_failover_without_the_failover_timeout(client, start_node):
     assert second.sends[0].request_id == first.sends[0].request_id
 
 
+def test_dead_node_is_left_before_the_failover_timeout(client, start_node):
+    first, second = start_node(), start_node()
+    client.connect(first, second, failover_timeout_ms=12_000, timeout_ms=11_000)
+    client.commit(DEPOSIT)
+    first.state = "dead"
+    request_id = client.commit(DEPOSIT).request_id
+    assert second.sends[0].request_id == request_id
+
+
 @pytest.mark.parametrize("state", ["paused", "isolated"])
 def test_failover_lasts_until_the_node_confirms_again(client, start_node, state):
     first, second = start_node(), start_node()

@@ -139,13 +139,36 @@ def test_resend_waits_for_retry_after(client, start_node):
     assert node.send_times[1] - node.send_times[0] >= 0.29
 
 
-def test_resend_budget_ends_refused_requests(client, start_node):
-    node = start_node(*300 * [[]], [make_refusal(1)])
-    client.connect(node, resend_budget=3)
+def fill_client(client, node):
+    """Exceed the 256 requests in flight up to which resends are neither paced nor limited."""
     for _ in range(300):
         client.submit(DEPOSIT)
     wait_until(lambda: len(node.sends) == 300)
-    assert (client.execute(DEPOSIT).outcome, len(node.sends)) == ("aborted", 304)
+
+
+def test_resend_budget_ends_refused_requests(client, start_node):
+    node = start_node(*300 * [[]], [make_refusal(TIMEOUT_SECONDS * 1000 // 2)])
+    client.connect(node, resend_budget=1)
+    fill_client(client, node)
+    waiting_call = client.submit(DEPOSIT)
+    wait_until(lambda: len(node.sends) == 301)
+    assert (client.execute(DEPOSIT).outcome, len(node.sends)) == ("aborted", 302)
+    client.close()
+    assert "budget" not in waiting_call.wait_for_result().message
+
+
+def test_refused_request_waits_for_confirmations(client, start_node):
+    # A refusal and its resend cost 33 of the initial credit of 1,024, so the last refusal leaves -31.
+    node = start_node(*300 * [[]], *32 * [[make_refusal(1)]], [COMMITTED])
+    client.connect(node)
+    fill_client(client, node)
+    refused_call = client.submit(DEPOSIT)
+    wait_until(lambda: len(node.sends) == 332)
+    for _ in range(31):
+        client.commit(DEPOSIT)
+    assert len(node.sends) == 363
+    client.commit(DEPOSIT)
+    assert (refused_call.wait_for_result().outcome, len(node.sends)) == ("committed", 365)
 
 
 def test_node_may_resend_until_shortly_before_the_deadline(client, start_node):

@@ -36,7 +36,7 @@ export class Client {
     checkOptions(options, CLIENT_OPTION_TYPES);
     if (!Array.isArray(endpoints)) throw new TypeError(`endpoints is ${typeof endpoints}; expected an array`);
     for (const name of endpoints) if (!parseEndpoint(name)) throw new RangeError(`endpoint "${name}" is not HOST:PORT`);
-    const { clusterId, timeoutMs = 10_000, failoverTimeoutMs = 1000, resendBudget = 5000 } = options;
+    const { clusterId, timeoutMs = 10_000, failoverTimeoutMs = 1000, resendBudget = 30_000 } = options;
     if (clusterId === "") throw new RangeError("clusterId is empty");
     if (!(resendBudget >= 0)) throw new RangeError(`resendBudget is ${resendBudget}; it must not be negative`);
     this.#timeoutMs = convertDuration("timeoutMs", timeoutMs);

@@ -3,6 +3,7 @@ import { Writer } from "protobufjs/minimal";
 import { api } from "./api";
 import { type Endpoint, type EndpointSet, IDLE_TIMEOUTS, isProbeTag } from "./endpoints";
 import type { Request } from "./request";
+import { MAX_EXEMPT_REQUEST_COUNT, ResendPacer } from "./resend_pacer";
 import { decodeAnswer, decodeBytes, EMPTY_BYTES, isExecuted, type Result, type SnapshotResult } from "./result";
 
 const { AbortReason, Outcome } = api;
@@ -16,10 +17,6 @@ const MAX_BATCH_REQUEST_COUNT = 65_536;
 /** The key of the field ExecuteBatch.transactions. */
 const TRANSACTIONS_KEY = (1 << 3) | 2;
 const MIN_RESEND_DELAY_MS = 10;
-/** This many confirmations restore one resend of the resend budget. */
-const CONFIRMATIONS_PER_RESEND = 200;
-/** The budget does not apply to a client with so few unfinished requests. */
-const MAX_EXEMPT_REQUEST_COUNT = 256;
 /** A connection that delivers no message for this many failover timeouts is replaced, even if no other works. */
 const SILENCE_TIMEOUTS = 10;
 
@@ -34,8 +31,7 @@ export class Dispatcher {
   #lastActiveTime = -Infinity;
   #lastTag = 0;
   #highestToken = EMPTY_BYTES;
-  /** The number of confirmations that would restore the whole resend budget. */
-  #resendDebt = 0;
+  readonly #resendPacer = new ResendPacer();
   #isClosed = false;
 
   constructor(
@@ -151,7 +147,7 @@ export class Dispatcher {
   #abandonStalledSends(endpoint: Endpoint, now: number): void {
     const { health, sends } = endpoint;
     const isReplaced = endpoint !== this.endpointSet.current && sends.size > 0;
-    const stallDuration = isReplaced ? now - health.unconfirmedSince : (now - health.silentSince) / SILENCE_TIMEOUTS;
+    const stallDuration = isReplaced ? health.getStallDuration(now) : (now - health.silentSince) / SILENCE_TIMEOUTS;
     const timeoutCount = stallDuration / this.endpointSet.failoverTimeout;
     if (timeoutCount < 1) return;
     // A large request or answer on a slow link cannot be told from a stall, so each further send gets more time.
@@ -168,9 +164,11 @@ export class Dispatcher {
   }
 
   #resendRequest(request: Request, now: number): void {
+    const reason = request.lastFailure?.abortReason;
+    const inFlightCount = this.#requests.size - this.#delayedRequests.size;
+    if (reason === AbortReason.OVERLOADED && !this.#resendPacer.permitResend(inFlightCount)) return;
     this.#delayedRequests.delete(request);
     // Every second resend of a request that keeps failing goes to another node, which may reach its shards.
-    const reason = request.lastFailure?.abortReason;
     const needsAlternative =
       reason !== undefined &&
       reason !== AbortReason.CONFLICT &&
@@ -210,7 +208,7 @@ export class Dispatcher {
     const { outcome, errorMessage } = answer;
     const isRefusedId = outcome === Outcome.ID_CONFLICT || outcome === Outcome.EXPIRED;
     if (isExecuted(answer) || outcome === Outcome.SNAPSHOT || isRefusedId) {
-      if (this.#resendDebt > 0) this.#resendDebt--;
+      this.#resendPacer.recordConfirmation();
       if (outcome === request.provisionalOutcome) request.provisionalOutcome = undefined;
       this.#finishRequest(request, decodeAnswer(answer, request));
     } else if (outcome === Outcome.NOT_FOUND) {
@@ -228,15 +226,16 @@ export class Dispatcher {
   #handleFailedSend(request: Request, answer: api.Answer, now: number): void {
     request.lastFailure = answer;
     if (answer.outcome === Outcome.ABORTED) request.abortCount++;
+    const isRefused = answer.abortReason === AbortReason.OVERLOADED;
+    if (isRefused) this.#resendPacer.recordRefusal();
     // A request that may have taken effect is always resent, because only that settles it.
-    const isRefused = answer.abortReason === AbortReason.OVERLOADED && request.abortCount === request.sendCount;
-    const cost = isRefused && this.#requests.size > MAX_EXEMPT_REQUEST_COUNT ? CONFIRMATIONS_PER_RESEND : 0;
+    const needsBudget =
+      isRefused && request.abortCount === request.sendCount && this.#requests.size > MAX_EXEMPT_REQUEST_COUNT;
     if (answer.cause === api.Cause.CAUSE_SNAPSHOT_EXPIRED && request.readMode === Mode.PINNED) {
       this.interruptRequest(request, "the pinned snapshot has expired");
-    } else if (this.#resendDebt + cost > this.resendBudget * CONFIRMATIONS_PER_RESEND) {
+    } else if (needsBudget && this.#delayedRequests.size >= this.resendBudget) {
       this.interruptRequest(request, "the cluster is overloaded, and the resend budget is exhausted");
     } else {
-      this.#resendDebt += cost;
       this.#scheduleResend(request, Math.max(answer.retryAfterMs, MIN_RESEND_DELAY_MS), now);
     }
   }

@@ -34,6 +34,8 @@ class Health {
   unconfirmedSince = Infinity;
   probedSince = Infinity;
   silentSince = Infinity;
+  /** Only then is silence not due to the client's own backlog. */
+  awaitsSecondConnection = false;
   slowSince = Infinity;
   healthySince = Infinity;
   confirmationTime = -Infinity;
@@ -50,6 +52,11 @@ class Health {
   expectAnswer(now: number): void {
     this.unconfirmedSince = Math.min(this.unconfirmedSince, now);
     this.silentSince = Math.min(this.silentSince, now);
+  }
+
+  /** Returns for how long a confirmation has been due. Silence may count twice. */
+  getStallDuration(now: number): number {
+    return Math.max(now - this.unconfirmedSince, this.awaitsSecondConnection ? 2 * (now - this.silentSince) : 0);
   }
 }
 
@@ -209,7 +216,9 @@ export class EndpointSet {
   #updateSecondConnection(now: number, isProbing: boolean): void {
     const { current, secondConnection: second } = this;
     if (second.connection === undefined) {
-      if (!isProbing || now < Math.max(current.health.slowSince, second.nextConnectTime)) return;
+      const { isOpen, silentSince, slowSince } = current.health;
+      const suspectTime = Math.min(slowSince, isOpen ? silentSince + this.#probeInterval : Infinity);
+      if (!isProbing || now < Math.max(suspectTime, second.nextConnectTime)) return;
       this.secondConnection = new Endpoint(current.name, current.isDiscovered);
       this.secondConnection.address = current.address;
       this.secondConnection.connection = this.openConnection(this.secondConnection);
@@ -225,11 +234,13 @@ export class EndpointSet {
   }
 
   #hasFailed({ failure, health }: Endpoint, now: number): boolean {
-    return failure !== undefined || now - Math.min(health.unconfirmedSince, health.slowSince) >= this.failoverTimeout;
+    const duration = Math.max(health.getStallDuration(now), now - health.slowSince);
+    return failure !== undefined || duration >= this.failoverTimeout;
   }
 
   #updateHealth(now: number): void {
-    const isConfirming = (health: Health) => now - health.confirmationTime < this.failoverTimeout;
+    const isConfirming = (health: Health) =>
+      Math.max(now - health.confirmationTime, health.getStallDuration(now)) < this.failoverTimeout;
     let minDelay = Infinity;
     for (const { health } of this.endpoints) {
       if (isConfirming(health) && health.confirmedProbeTime > -Infinity)
@@ -237,6 +248,7 @@ export class EndpointSet {
     }
     const maxDelay = 2 * minDelay + this.failoverTimeout / 5;
     const second = this.secondConnection.health;
+    this.current.health.awaitsSecondConnection = this.secondConnection.connection !== undefined && !second.isOpen;
     const hasOwnBacklog = isConfirming(second) && second.getProbeDelay(now) <= maxDelay;
     for (const { health } of this.endpoints) {
       const isSlow = health.getProbeDelay(now) > maxDelay && !(health === this.current.health && hasOwnBacklog);

@@ -23,11 +23,14 @@ export interface ClientOptions {
   tls?: TlsOptions;
   /** The default time for all sends of a request together: 10,000. */
   timeoutMs?: number;
-  /** How long a node may confirm nothing before requests move to another. The default is 1,000. */
+  /**
+   * How long a node may confirm nothing before requests move to another. The default is 1,000. A node that does not
+   * respond at all gets half of it.
+   */
   failoverTimeoutMs?: number;
   /**
-   * How many sends that an overloaded cluster refused may be resent in a row. The default is 5,000. A bulk loader,
-   * which prefers to wait, sets Infinity.
+   * How many requests that an overloaded cluster refused may wait for spare capacity. The default is 30,000. A bulk
+   * loader, which always prefers to wait, sets Infinity.
    */
   resendBudget?: number;
   /** Lets the client fail over to nodes that only the cluster has named. The default is true. */

@@ -22,7 +22,7 @@ public final class ClientOptions {
   String serverName = "";
   long timeoutMs = 10_000;
   long failoverTimeoutMs = 1000;
-  int resendBudget = 5000;
+  int resendBudget = 30_000;
   boolean discoverNodes = true;
   Executor executor = ForkJoinPool.commonPool();
 
@@ -61,15 +61,18 @@ public final class ClientOptions {
     return this;
   }
 
-  /** Sets how long a node may confirm nothing before requests move to another. The default is 1 s. */
+  /**
+   * Sets how long a node may confirm nothing before requests move to another. The default is 1 s. A node that
+   * does not respond at all gets half of it.
+   */
   public ClientOptions setFailoverTimeout(Duration timeout) {
     failoverTimeoutMs = Arguments.convertToMilliseconds("timeout", timeout);
     return this;
   }
 
   /**
-   * Sets how many sends that an overloaded cluster refused may be resent in a row. The default is 5,000. A
-   * bulk loader, which prefers to wait, sets Integer.MAX_VALUE.
+   * Sets how many requests that an overloaded cluster refused may wait for spare capacity. The default is
+   * 30,000. A bulk loader, which always prefers to wait, sets Integer.MAX_VALUE.
    */
   public ClientOptions setResendBudget(int count) {
     if (count < 0)

@@ -26,10 +26,6 @@ final class Dispatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_BATCH_REQUEST_COUNT = 65_536;
   private static final long MIN_RESEND_DELAY_MS = 10;
-  /** This many confirmations restore one resend of the resend budget. */
-  private static final long CONFIRMATIONS_PER_RESEND = 200;
-  /** The budget does not apply to a client with so few unfinished requests. */
-  private static final int MAX_EXEMPT_REQUEST_COUNT = 256;
   /** A connection without a message for this many failover timeouts is replaced, even if no other works. */
   private static final int SILENCE_TIMEOUTS = 10;
 
@@ -45,8 +41,7 @@ final class Dispatcher {
   private double lastActiveTime;
   private long lastTag;
   private ByteString highestToken = ByteString.EMPTY;
-  /** The number of confirmations that would restore the whole resend budget. */
-  private long resendDebt;
+  private final ResendPacer resendPacer = new ResendPacer();
 
   Dispatcher(EndpointSet endpointSet, int resendBudget) {
     this.endpointSet = endpointSet;
@@ -155,7 +150,7 @@ final class Dispatcher {
   private void abandonStalledSends(Endpoint endpoint, double now) {
     boolean isReplaced = endpoint != endpointSet.current && !endpoint.sends.isEmpty();
     double stallDuration =
-        isReplaced ? now - endpoint.health.unconfirmedSince : (now - endpoint.health.silentSince) / SILENCE_TIMEOUTS;
+        isReplaced ? endpoint.health.getStallDuration(now) : (now - endpoint.health.silentSince) / SILENCE_TIMEOUTS;
     double timeoutCount = stallDuration / endpointSet.failoverTimeout;
     if (timeoutCount < 1)
       return;
@@ -175,9 +170,11 @@ final class Dispatcher {
   }
 
   private void resendRequest(Request request, double now) {
+    AbortReason reason = request.lastAnswer == null ? null : request.lastAnswer.getAbortReason();
+    if (reason == AbortReason.OVERLOADED && !resendPacer.permitResend(requests.size() - delayedRequests.size()))
+      return;
     delayedRequests.remove(request);
     // Every second resend of a request that keeps failing goes to another node, which may reach its shards.
-    AbortReason reason = request.lastAnswer == null ? null : request.lastAnswer.getAbortReason();
     boolean needsAlternative = reason != null && reason != AbortReason.CONFLICT && reason != AbortReason.OVERLOADED
         && request.sendCount % 2 == 1 && now - request.startTime >= 2 * endpointSet.failoverTimeout;
     Endpoint alternative = needsAlternative ? endpointSet.findAlternative(request.sendCount / 2, now) : null;
@@ -220,8 +217,7 @@ final class Dispatcher {
     Outcome outcome = answer.getOutcome();
     boolean isRefusedId = outcome == Outcome.ID_CONFLICT || outcome == Outcome.EXPIRED;
     if (Answers.isExecuted(answer) || outcome == Outcome.SNAPSHOT || isRefusedId) {
-      if (resendDebt > 0)
-        resendDebt--;
+      resendPacer.recordConfirmation();
       finishRequest(request, request.acceptLastAnswer());
     } else if (outcome == Outcome.NOT_FOUND) {
       finishRequest(request, request.makeInterruption("no outcome is stored under the request id"));
@@ -238,16 +234,18 @@ final class Dispatcher {
   private void handleFailedSend(Request request, Answer answer, double now) {
     if (answer.getOutcome() == Outcome.ABORTED)
       request.abortCount++;
+    boolean isRefused = answer.getAbortReason() == AbortReason.OVERLOADED;
+    if (isRefused)
+      resendPacer.recordRefusal();
     // A request that may have taken effect is always resent, because only that settles it.
-    boolean isRefused = answer.getAbortReason() == AbortReason.OVERLOADED && request.abortCount == request.sendCount;
-    long cost = isRefused && requests.size() > MAX_EXEMPT_REQUEST_COUNT ? CONFIRMATIONS_PER_RESEND : 0;
+    boolean needsBudget =
+        isRefused && request.abortCount == request.sendCount && requests.size() > ResendPacer.MAX_EXEMPT_REQUEST_COUNT;
     boolean isPinned = request.message.getReadOptions().getMode() == ReadOptions.Mode.PINNED;
     if (isPinned && answer.getCause() == Cause.CAUSE_SNAPSHOT_EXPIRED) {
       interruptRequest(request, "the pinned snapshot has expired");
-    } else if (resendDebt + cost > resendBudget * CONFIRMATIONS_PER_RESEND) {
+    } else if (needsBudget && delayedRequests.size() >= resendBudget) {
       interruptRequest(request, "the cluster is overloaded, and the resend budget is exhausted");
     } else {
-      resendDebt += cost;
       long retryAfterMs = Integer.toUnsignedLong(answer.getRetryAfterMs());
       scheduleResend(request, Math.max(retryAfterMs, MIN_RESEND_DELAY_MS), now);
     }

@@ -23,6 +23,8 @@ final class Endpoint {
     double unconfirmedSince = NEVER;
     double probedSince = NEVER;
     double silentSince = NEVER;
+    /** Only then is silence not due to the client's own backlog. */
+    boolean awaitsSecondConnection;
     double slowSince = NEVER;
     double healthySince = NEVER;
     double confirmationTime = -NEVER;
@@ -39,6 +41,11 @@ final class Endpoint {
     void expectAnswer(double now) {
       unconfirmedSince = Math.min(unconfirmedSince, now);
       silentSince = Math.min(silentSince, now);
+    }
+
+    /** Returns for how long a confirmation has been due. Silence may count twice. */
+    double getStallDuration(double now) {
+      return Math.max(now - unconfirmedSince, awaitsSecondConnection ? 2 * (now - silentSince) : 0);
     }
   }
 

@@ -178,7 +178,8 @@ final class EndpointSet {
   private void updateSecondConnection(double now, boolean isProbing) {
     Endpoint second = secondConnection;
     if (second.connection == null) {
-      if (!isProbing || now < Math.max(current.health.slowSince, second.nextConnectTime))
+      double silenceTime = current.health.isOpen ? current.health.silentSince + probeInterval : NEVER;
+      if (!isProbing || now < Math.max(Math.min(current.health.slowSince, silenceTime), second.nextConnectTime))
         return;
       secondConnection = new Endpoint(current.name, current.isDiscovered);
       secondConnection.address = current.address;
@@ -199,15 +200,16 @@ final class EndpointSet {
   }
 
   private boolean isConfirming(Endpoint endpoint, double now) {
-    return now - endpoint.health.confirmationTime < failoverTimeout;
+    return Math.max(now - endpoint.health.confirmationTime, endpoint.health.getStallDuration(now)) < failoverTimeout;
   }
 
   private boolean hasFailed(Endpoint endpoint, double now) {
     return endpoint.failure != null
-        || now - Math.min(endpoint.health.unconfirmedSince, endpoint.health.slowSince) >= failoverTimeout;
+        || Math.max(endpoint.health.getStallDuration(now), now - endpoint.health.slowSince) >= failoverTimeout;
   }
 
   private void updateHealth(double now) {
+    current.health.awaitsSecondConnection = secondConnection.connection != null && !secondConnection.health.isOpen;
     double minDelay = NEVER;
     for (Endpoint endpoint : endpoints) {
       if (isConfirming(endpoint, now) && endpoint.health.confirmedProbeTime > -NEVER) {

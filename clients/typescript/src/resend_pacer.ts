@@ -1,0 +1,24 @@
+/** So few requests are no backlog. */
+export const MAX_EXEMPT_REQUEST_COUNT = 256;
+const MAX_CREDIT = 1024;
+/** Resends pause while more than about 3% of the sends are refused. */
+const REFUSAL_COST = 32;
+
+/** Permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity. */
+export class ResendPacer {
+  #credit = MAX_CREDIT;
+
+  recordConfirmation(): void {
+    this.#credit = Math.min(this.#credit + 1, MAX_CREDIT);
+  }
+
+  recordRefusal(): void {
+    this.#credit = Math.max(this.#credit - REFUSAL_COST, -MAX_CREDIT);
+  }
+
+  permitResend(inFlightCount: number): boolean {
+    if (this.#credit <= 0) return inFlightCount < MAX_EXEMPT_REQUEST_COUNT;
+    this.#credit--;
+    return true;
+  }
+}

@@ -1,0 +1,41 @@
+# The backlog of an outage
+
+## Problem
+
+One node's crash at 250,000/s made its clients abandon 13,000 to 26,000 payments, with most of the machine idle. A second of arrivals reached the new leader at once, and its workers refused them.
+The [resend budget](admission.md#the-resend-budget) then allowed 5,000 resends, and ended every further request, although each had 19 s left.
+
+The budget exists because unlimited resends halve the throughput of a lasting overload. It could not tell that from a burst.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| A larger token bucket | A lasting overload collapses for as long as the tokens last, and confirmations take minutes to restore them. |
+| Exponential backoff for each request | The rate of resends grows with the backlog: 150,000 waiting requests cause about 100,000 resends a second. |
+| The node schedules resends through `retry_after_ms` | It needs no logic in the libraries, but the node must predict its spare capacity seconds ahead. |
+| The node queues the sends | Its memory is bounded, and a client that fails over takes its backlog along. |
+| A congestion window of resends in flight | It works, but needs a slot for each request, in five libraries. |
+| **Credit from confirmations** | |
+
+A confirmation adds one credit, a resend takes one, and a refusal takes 32. Credit stays within ±1,024. Without refusals, the rate of sends grows by the arrival rate in each round trip, until the
+backlog is gone or about 3% are refused. The negative range matters: refusals come in bursts, and with a floor of 0 the confirmations between two bursts would be spent at once.
+A client with fewer than 256 requests in flight needs no credit, or one without new arrivals would never resend.
+
+`resend_budget` now bounds the number of waiting requests. Its default is 60% of `max_pending_requests`, so one overloaded shard cannot block `submit` for the others.
+
+The cost: in a lasting overload, the first `resend_budget` refusals reach their caller at the timeout instead of at once, and the backlog is worked off after the overload.
+
+## A silent node
+
+A machine that loses power closes no connection, so its clients waited a whole `failover_timeout`. Halving the default would start probes after 167 ms, which a healthy cross-region payment takes.
+But a working node sends provisional answers within milliseconds. So time without any message counts twice, and requests still move only to a node that has confirmed a probe.
+The first version failed `OwnBacklogCausesNoFailover`, because a client's own backlog silences its connection too. Silence now counts twice only while a second connection has not opened.
+The second version changed nothing, because the silent node still counted as confirming and was chosen again. `test_dead_node_is_left_before_the_failover_timeout` covers that.
+
+## Replaced tests
+
+`ResendBudgetCoversBurstAndRefills` tested the token bucket, and is now `PacerResendsOncePerConfirmationAfterRefusalsEnd`. `test_resend_budget_ends_refused_requests` counts waiting requests
+instead of resends, and `test_refused_request_waits_for_confirmations` checks the exact pace in all five libraries.
