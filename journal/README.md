@@ -11,6 +11,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 - [Admission control and slow clients](decisions/admission.md)
 - [Backup and restore](decisions/archive.md)
+- [The backlog of an outage](decisions/backlog-in-clients.md)
+- [Backlogs, and iterations under overload](decisions/backlogs.md)
 - [Baseline](decisions/baseline.md)
 - [Keeping the benchmark away from live data](decisions/benchmark-safety.md)
 - [Many client connections, and TCP BBR](decisions/client-connections.md)

@@ -35,6 +35,19 @@ But a working node sends provisional answers within milliseconds. So time withou
 The first version failed `OwnBacklogCausesNoFailover`, because a client's own backlog silences its connection too. Silence now counts twice only while a second connection has not opened.
 The second version changed nothing, because the silent node still counted as confirming and was chosen again. `test_dead_node_is_left_before_the_failover_timeout` covers that.
 
+## Measurements
+
+`payments --rate 250000 --tls --fault node-crash` with 40 million accounts on 32 quiet cores, three alternating runs. Both changes were measured together, before any change to the nodes' failover or admission.
+
+| | Before | After |
+|---|---|---|
+| Abandoned | 18,467, 20,129 and 26,169 | 0 in each run |
+| Refusals | 40,046 to 47,350 | 19,745 to 37,888 |
+| Rollbacks | 11,158 to 11,685 | 16,874 to 19,337 |
+| p99 excess of the run | 590 to 1,016 ms | 434 to 623 ms |
+
+Rollbacks rose because the clients now resend while the shards still have no leader. The slowest request took 3.4 s, after a `vote_timeout`.
+
 ## Replaced tests
 
 `ResendBudgetCoversBurstAndRefills` tested the token bucket, and is now `PacerResendsOncePerConfirmationAfterRefusalsEnd`. `test_resend_budget_ends_refused_requests` counts waiting requests
