@@ -24,6 +24,7 @@ namespace tideline {
   X(scan_ignores_deletes)       /* A scan does not observe the unconfirmed deletes that it covers. */        \
   X(resolve_out_of_order)       /* A write reaches the store before earlier writes of its key. */            \
   X(drop_deferred_keys)         /* A transaction does not see the sole user of its partition. */             \
+  X(ignore_unindexed_requests)  /* A resend does not see the unapplied id row of a busy partition. */        \
   X(resolve_foreign_writes)     /* Writes that depend on another shard are resolved at once. */              \
   X(trust_wall_clock)           /* A node does not compare its wall clock with the cluster time. */          \
   X(ignore_id_partition)        /* A request id is neither checked nor stored in id_partition. */            \

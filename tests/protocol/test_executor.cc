@@ -76,6 +76,8 @@ struct TestExecutor::TestPiece final : Piece {
     state.summary = summarize_evaluation(evaluation);
     state.reject_reason = evaluation.verdict.reject_reason;
     state.dependencies = format_positions(evaluation.dependencies);
+    state.had_keys = owner.executor.get_object_bytes() > 0;
+    state.effect_hash = hash_bytes(evaluation.effects.bytes);
     if (evaluation.has_passed() && lock_plan.takes_locks) {
       state.effect_bytes = evaluation.effects.bytes;
       state.effects = {evaluation.effects.count, state.effect_bytes};

@@ -42,6 +42,9 @@ struct PieceState {
   Cause abort_cause = Cause::kNone;
   // What the evaluation observed.
   std::string dependencies;
+  // The overlay had keys during the evaluation.
+  bool had_keys = false;
+  uint64_t effect_hash = 0;
 
   std::string effect_bytes;
   EffectList effects;

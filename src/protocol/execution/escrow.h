@@ -29,4 +29,15 @@ EscrowResult test_holders(Key& key, int64_t amount);
 // True if `allowed` also holds after the key's reserved amounts.
 bool fits_reservations(const Key& key, const Interval& allowed);
 
+// Only a lock needs `allowed_values`, those of the key before `amount`.
+inline Effect make_add_effect(std::string_view partition, std::string_view item, int64_t amount,
+                              const Interval& allowed_values) {
+  return {.kind = EffectKind::kAdd,
+          .partition = partition,
+          .item = item,
+          .amount = amount,
+          .min_before = static_cast<int64_t>(allowed_values.low),
+          .max_before = static_cast<int64_t>(allowed_values.high)};
+}
+
 }  // namespace tideline

@@ -79,9 +79,12 @@ struct Evaluation {
   // The size of the values that appends have built, and the index of the last append that ran.
   size_t appended_byte_count = 0;
   uint16_t last_append = 0;
-  // The net delta of each key, and whether their bounds also hold after all reserved amounts.
+  // The net delta of each key that is in the overlay, and whether their bounds also hold after all reserved
+  // amounts.
   std::vector<std::pair<Key*, int64_t>> amounts;
   bool fits_reservations = true;
+  // One of its writes could not resolve before an earlier write of the same key.
+  bool has_blocked_writes = false;
   // Only for a piece that has passed.
   std::optional<ExclusivePartitionAccess> exclusive_access;
 };

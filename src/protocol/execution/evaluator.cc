@@ -46,6 +46,19 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
   return *evaluation_;
 }
 
+Evaluation* Evaluator::try_evaluate_without_keys(PieceContent& content, const LockPlan& lock_plan) {
+  if (!keyless_evaluator_.is_eligible(content, lock_plan)) return nullptr;
+  begin_evaluation(content, lock_plan);
+  if (!keyless_evaluator_.run_operations(content, takes_locks_, effects_, results_, *evaluation_))
+    return nullptr;
+  for (const RequestRow& row : content.request_rows) record_absent_row(row);
+  append_request_effects();
+  evaluation_->verdict.results = results_;
+  evaluation_->effects = effects_.get_list();
+  evaluation_->appended_byte_count = 0;
+  return evaluation_;
+}
+
 void Evaluator::reject_evaluation(const Verdict& rejection) {
   effects_.clear();
   append_request_effects();
@@ -78,6 +91,7 @@ bool Evaluator::load_later_scans() {
 }
 
 bool Evaluator::run_piece() {
+  if (content_->is_bound) loader_.bind_request_key(*content_);
   const Partition* sole_partition = content_->is_bound ? nullptr : loader_.bind_keys(*content_);
   // The reads of the request rows and of the items overlap.
   Key* loading_key = loader_.load_rows(*content_);
@@ -110,12 +124,15 @@ bool Evaluator::run_piece() {
 bool Evaluator::check_request_rows() {
   for (const RequestRow& row : content_->request_rows) {
     if (!needs_row(row.role, evaluation_->finding)) break;
+    if (row.key.get() == nullptr) {
+      record_absent_row(row);
+      continue;
+    }
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kRead) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
     if (!value.is_present()) {
-      evaluation_->has_empty_id_partition |=
-          row.role == RowRole::kIdPartition && !is_planted(PlantedBug::skip_id_partition_fill);
+      record_absent_row(row);
       continue;
     }
     RequestRowValue stored;
@@ -137,6 +154,11 @@ bool Evaluator::check_request_rows() {
   return false;
 }
 
+void Evaluator::record_absent_row(const RequestRow& row) {
+  evaluation_->has_empty_id_partition |=
+      row.role == RowRole::kIdPartition && !is_planted(PlantedBug::skip_id_partition_fill);
+}
+
 std::span<const RequestRow> Evaluator::get_claimed_request_rows() const {
   const std::span rows(content_->request_rows);
   if (evaluation_->finding == Finding::kNone && !content_->is_look_up) return rows;
@@ -146,9 +168,9 @@ std::span<const RequestRow> Evaluator::get_claimed_request_rows() const {
 // A rejection stores its rows too, so unlike those of items, these readers block the piece before it runs.
 bool Evaluator::check_request_readers() {
   return std::ranges::all_of(get_claimed_request_rows(), [&](const RequestRow& row) {
-    Key& key = *row.key;
-    return !find_stored_kind(row.role, content_->request_id).has_value() ||
-           !key.is_locked_against(LockMode::kWrite) || observer_.block_piece(Status::kLocked, key);
+    return row.key.get() == nullptr || !row.key->is_locked_against(LockMode::kWrite) ||
+           !find_stored_kind(row.role, content_->request_id).has_value() ||
+           observer_.block_piece(Status::kLocked, *row.key);
   });
 }
 
@@ -300,12 +322,8 @@ bool Evaluator::finish_accesses() {
       if (!apply_escrow_result(key, test_holders(key, access.amount), 0)) return false;
       evaluation_->amounts.emplace_back(&key, access.amount);
       evaluation_->fits_reservations &= fits_reservations(key, access.allowed_values);
-      // Only a lock needs the bounds.
-      const Interval allowed_values = takes_locks_ ? access.allowed_values : Interval();
-      append_effect(key, {.kind = EffectKind::kAdd,
-                          .amount = access.amount,
-                          .min_before = static_cast<int64_t>(allowed_values.low),
-                          .max_before = static_cast<int64_t>(allowed_values.high)});
+      append_effect(
+          key, make_add_effect({}, {}, access.amount, takes_locks_ ? access.allowed_values : Interval()));
     } else if (takes_locks_) {
       append_effect(key, {.kind = EffectKind::kRead});
     }
@@ -352,12 +370,18 @@ void Evaluator::append_request_effects() {
                                    ? compute_request_digest(request_id.digest_input, digest_salt_)
                                    : RequestDigest();
   for (const RequestRow& row : get_claimed_request_rows()) {
+    // EffectWriter recognizes a repeated partition by its address.
+    const std::string_view partition = are_equal_bytes(row.partition_name.name, effects_.get_partition())
+                                           ? effects_.get_partition()
+                                           : row.partition_name.name;
     if (const std::optional<RequestRowKind> kind = find_stored_kind(row.role, request_id)) {
-      append_effect(*row.key, {.kind = EffectKind::kRequest,
-                               .request_header = {*kind, get_stored_scope(request_id.scope), digest}});
+      effects_.append_effect({.kind = EffectKind::kRequest,
+                              .partition = partition,
+                              .item = request_id.id,
+                              .request_header = {*kind, get_stored_scope(request_id.scope), digest}});
     } else if (may_lock_request_id_ && row.role != RowRole::kShadow) {
       // No send stores a shadow row, so its absence needs no lock.
-      append_effect(*row.key, {.kind = EffectKind::kReadRequest});
+      effects_.append_effect({EffectKind::kReadRequest, partition, request_id.id});
     }
   }
 }

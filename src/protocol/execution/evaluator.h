@@ -8,6 +8,7 @@
 #include <string>
 
 #include "protocol/execution/escrow.h"
+#include "protocol/execution/keyless_evaluator.h"
 #include "protocol/execution/piece_loader.h"
 #include "protocol/execution/range_reader.h"
 
@@ -17,16 +18,19 @@ class Evaluator {
  public:
   // `digest_salt` is a secret other than 0, with which new request rows store their digests. `read_clock`
   // returns the value of NodeKind::kNow.
-  Evaluator(PieceLoader& loader, KeyObserver& observer, uint32_t digest_salt,
-            std::function<uint64_t()> read_clock)
+  Evaluator(PieceLoader& loader, KeyObserver& observer, KeylessEvaluator keyless_evaluator,
+            uint32_t digest_salt, std::function<uint64_t()> read_clock)
       : loader_(loader),
         observer_(observer),
+        keyless_evaluator_(std::move(keyless_evaluator)),
         digest_salt_(digest_salt),
         read_clock_(std::move(read_clock)),
         range_reader_(observer, accesses_) {}
 
   // The result is valid until the next call, and while `content` exists.
   Evaluation& evaluate_piece(PieceContent& content, const LockPlan& lock_plan);
+  // Like evaluate_piece for a piece that passes and need not wait, or returns null (keyless_evaluator.h).
+  Evaluation* try_evaluate_without_keys(PieceContent& content, const LockPlan& lock_plan);
   // Replaces the verdict of the last evaluation, which has executed, and drops its writes.
   void reject_evaluation(const Verdict& rejection);
   // Invalidates the last evaluation, and frees the buffers that a large piece has grown.
@@ -55,11 +59,13 @@ class Evaluator {
   // Returns the request rows that the piece stores or locks. After a finding, that is at most its
   // id_partition.
   std::span<const RequestRow> get_claimed_request_rows() const;
+  void record_absent_row(const RequestRow& row);
   void append_request_effects();
   void append_effect(const Key& key, Effect effect);
 
   PieceLoader& loader_;
   KeyObserver& observer_;
+  KeylessEvaluator keyless_evaluator_;
   const uint32_t digest_salt_;
   const std::function<uint64_t()> read_clock_;
   AccessTable accesses_;

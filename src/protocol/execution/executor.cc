@@ -17,7 +17,7 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Clu
       scan_loader_(reader, load_budget_),
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
       observer_(builder.get_shard(), options, clock, tracker, cluster_view, overlay_, write_sets_),
-      evaluator_(piece_loader_, observer_, digest_salt,
+      evaluator_(piece_loader_, observer_, KeylessEvaluator(overlay_, reader), digest_salt,
                  [this] {
                    // The open epoch logs this clock, so no later leader returns a lower one.
                    builder_.advance_clock(clock_.wall_clock);
@@ -53,7 +53,7 @@ void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, ui
   if (!stores_results) record.verdict.results = {};
   write_sets_.install_writes(
       record, evaluation.exclusive_access.has_value() ? &*evaluation.exclusive_access : nullptr,
-      touched_shards);
+      touched_shards, evaluation.has_blocked_writes);
 }
 
 void Executor::fill_id_partition(const EffectList& effects, const Verdict& answer,

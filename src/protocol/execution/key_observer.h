@@ -52,9 +52,9 @@ class KeyObserver {
   bool check_earlier_writes(Key& key);
   // So would any other write, but it is delayed only once the unresolved writes have reached their limit.
   bool check_write_backlog(Key& key, bool is_delta) {
-    if (!limits_backlog_) return true;
     const Version* write = key.versions.find_blocking_write(is_delta);
-    return write == nullptr || check_punctuality(key, *write);
+    evaluation_.has_blocked_writes |= write != nullptr;
+    return write == nullptr || !limits_backlog_ || check_punctuality(key, *write);
   }
 
   bool block_piece(Evaluation::Status status, Key& key, LockMode mode = LockMode::kWrite);

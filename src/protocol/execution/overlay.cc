@@ -20,9 +20,17 @@ size_t estimate_object_bytes(const Partition& partition) {
 size_t estimate_object_bytes(const Key& key) { return sizeof(Key) + key.get_item().size() + sizeof(Write); }
 constexpr size_t kLockBytes = sizeof(KeyLocks) + sizeof(Lock);
 
+uint64_t hash_request(uint64_t table_hash, std::string_view request_id) {
+  return std::rotl(table_hash, 1) ^ hash_keyed(request_id);
+}
+
 KeySpace get_key_space(RowKind kind) {
   if (kind == RowKind::kShadowRequest) return KeySpace::kShadowRequest;
   return kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem;
+}
+
+bool has_request_key(const Partition& partition, std::string_view request_id) {
+  return partition.request_key_count > 0 && partition.keys.count({KeySpace::kRequest, request_id}) > 0;
 }
 
 RowKind get_row_kind(KeySpace space) {
@@ -39,7 +47,7 @@ void Overlay::create_locks(Key& key) {
 
 Partition& Overlay::find_or_create_partition(std::string_view name, uint64_t stored_hash) {
   if (last_partition_ != nullptr && last_partition_->stored_hash == stored_hash &&
-      last_partition_->get_name() == name) {
+      are_equal_bytes(last_partition_->get_name(), name)) {
     return *last_partition_;
   }
   return find_or_create_partition(PartitionName(name, stored_hash));
@@ -47,7 +55,7 @@ Partition& Overlay::find_or_create_partition(std::string_view name, uint64_t sto
 
 Partition& Overlay::find_or_create_partition(const PartitionName& name) {
   last_partition_ = partitions_.find_object(
-      name.table_hash, [&](const Partition& other) { return other.get_name() == name.name; });
+      name.table_hash, [&](const Partition& other) { return are_equal_bytes(other.get_name(), name.name); });
   if (last_partition_ != nullptr) return *last_partition_;
   auto created = std::make_unique_for_overwrite<Partition>();
   Partition& partition = *created;
@@ -82,7 +90,7 @@ void Overlay::add_write(const RowKey& key, Write& write) {
   Partition& partition = find_or_create_partition(key.partition, key.partition_hash);
   if (key.kind == RowKind::kStampedItem &&
       partition.keys.find({KeySpace::kItem, key.item}) == partition.keys.end()) {
-    const std::string_view prefix = key.item.substr(0, key.item.size() - kStampSuffixBytes);
+    const std::string_view prefix = get_stamp_prefix(key.item);
     copy_bytes(write.stamp_suffix.data(), key.item.substr(prefix.size()));
     write.is_unindexed = true;
     write.key = find_or_create_key(partition, KeySpace::kPrefix, prefix);
@@ -90,6 +98,73 @@ void Overlay::add_write(const RowKey& key, Write& write) {
   } else {
     link_write(find_or_create_key(partition, get_key_space(key.kind), key.item), write);
   }
+}
+
+void Overlay::add_write_lazily(const RowKey& key, Write& write) {
+  if (key.kind != RowKind::kRequest) return add_write(key, write);
+  Partition& partition = find_or_create_partition(key.partition, key.partition_hash);
+  write.request_hash = hash_request(partition.table_hash, key.item);
+  if (has_request_key(partition, key.item) ||
+      find_unindexed_request(partition, key.item, write.request_hash) != nullptr) {
+    return add_write(key, write);
+  }
+  write.is_unindexed = write.is_unindexed_request = true;
+  std::construct_at(&write.request_id, key.item);
+  write.key = partition.unindexed_requests_key != nullptr
+                  ? KeyRef(*partition.unindexed_requests_key)
+                  : find_or_create_key(partition, KeySpace::kUnindexedRequests, {});
+  unindexed_requests_.insert_object(write.request_hash, &write);
+  object_bytes_ += sizeof(Write);
+}
+
+void Overlay::remove_write(Write& write) {
+  if (write.is_unindexed_request) return remove_unindexed_request(write);
+  if (write.key->reference_count > 1) write.key->versions.release_write(write);
+  write.unlink();
+}
+
+Write* Overlay::find_unindexed_request(const Partition& partition, std::string_view request_id,
+                                       uint64_t request_hash) const {
+  if (is_planted(PlantedBug::ignore_unindexed_requests)) return nullptr;
+  return unindexed_requests_.find_object(request_hash, [&](const Write& write) {
+    return write.key->partition == &partition && write.request_id == request_id;
+  });
+}
+
+void Overlay::remove_unindexed_request(Write& write) {
+  unindexed_requests_.extract_object(write.request_hash, write);
+  write.is_unindexed = write.is_unindexed_request = false;
+  object_bytes_ -= sizeof(Write);
+}
+
+void Overlay::index_request_row(Key& key) {
+  const Partition& partition = *key.partition;
+  if (partition.unindexed_requests_key == nullptr) return;
+  Write* write =
+      find_unindexed_request(partition, key.get_item(), hash_request(partition.table_hash, key.get_item()));
+  if (write == nullptr) return;
+  remove_unindexed_request(*write);
+  link_write(KeyRef(key), *write);
+}
+
+void Overlay::prefetch_request(const PartitionName& name, std::string_view request_id) const {
+  if (unindexed_requests_.get_size() > 0)
+    unindexed_requests_.prefetch_entry(hash_request(name.table_hash, request_id));
+}
+
+bool Overlay::is_request_absent_in_store(std::string_view partition, uint64_t stored_hash,
+                                         std::string_view request_id) const {
+  if (may_have_shadow_rows()) return false;
+  const std::optional<Value> row =
+      reader_.read_cached({RowKind::kRequest, partition, request_id, stored_hash});
+  return row.has_value() && !row->is_present();
+}
+
+bool Overlay::is_request_absent(const Partition& partition, std::string_view request_id) const {
+  return !has_request_key(partition, request_id) &&
+         find_unindexed_request(partition, request_id, hash_request(partition.table_hash, request_id)) ==
+             nullptr &&
+         is_request_absent_in_store(partition.get_name(), partition.stored_hash, request_id);
 }
 
 void Overlay::index_stamped_rows(Key& prefix_key) {
@@ -108,8 +183,7 @@ void Overlay::index_stamped_rows(Key& prefix_key) {
 
 KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::string_view item) {
   if (space == KeySpace::kItem && item.size() >= kStampSuffixBytes) {
-    const auto prefix_key =
-        partition.keys.find({KeySpace::kPrefix, item.substr(0, item.size() - kStampSuffixBytes)});
+    const auto prefix_key = partition.keys.find({KeySpace::kPrefix, get_stamp_prefix(item)});
     if (prefix_key != partition.keys.end()) index_stamped_rows(*prefix_key);
   }
   Partition::KeySet::insert_commit_data insert_position;
@@ -125,7 +199,13 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
   if (space == KeySpace::kShadowRequest) partition.overlay->has_created_shadow_key_ = true;
-  return KeyRef(*key);
+  if (space == KeySpace::kUnindexedRequests) partition.unindexed_requests_key = key;
+  KeyRef reference(*key);
+  if (space == KeySpace::kRequest) {
+    ++partition.request_key_count;
+    partition.overlay->index_request_row(*key);
+  }
+  return reference;
 }
 
 void Overlay::erase_key(Key& key) {
@@ -134,6 +214,8 @@ void Overlay::erase_key(Key& key) {
   if (key.is_charged) overlay.budget_.remove_bytes(key.stored_byte_count);
   overlay.object_bytes_ -= estimate_object_bytes(key) + (key.locks != nullptr ? kLockBytes : 0);
   if (partition.range_key == &key) partition.range_key = nullptr;
+  if (partition.unindexed_requests_key == &key) partition.unindexed_requests_key = nullptr;
+  partition.request_key_count -= key.space == KeySpace::kRequest ? 1 : 0;
   partition.keys.erase_and_dispose(partition.keys.iterator_to(key), std::default_delete<Key>());
   if (!partition.keys.empty()) return;
   overlay.object_bytes_ -= estimate_object_bytes(partition);

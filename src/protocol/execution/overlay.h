@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/byte_comparison.h"
 #include "base/hash.h"
 #include "base/pointer_table.h"
 #include "base/small_bytes.h"
@@ -35,7 +36,14 @@ enum class KeySpace : uint8_t {
   kShadowRequest,
   // Holds no value and is never locked: the key of checks that only test an expression.
   kConditions,
+  // Holds no value and is never locked: it keeps the partition of unindexed request rows in the overlay.
+  kUnindexedRequests,
 };
+
+// Returns the item of the stamped puts that could create `item`, which has at least kStampSuffixBytes.
+inline std::string_view get_stamp_prefix(std::string_view item) {
+  return item.substr(0, item.size() - kStampSuffixBytes);
+}
 
 // Keeps a key in the overlay.
 class KeyRef {
@@ -59,11 +67,21 @@ class KeyRef {
 
 // A version together with the key that lists it.
 struct Write : Version {
+  Write() {}  // NOLINT(modernize-use-equals-default): a member of the union has a constructor.
+
   KeyRef key;
   bool is_resolved = false;
-  // A stamped row is rarely read soon, so it is listed by the key of its prefix until its item is needed.
+  // Stamped rows and request rows are rarely read soon, so they get keys of their own only when those are
+  // needed. Until then, `key` is in KeySpace::kPrefix or KeySpace::kUnindexedRequests.
   bool is_unindexed = false;
-  std::array<char, kStampSuffixBytes> stamp_suffix{};
+  bool is_unindexed_request = false;
+  union {
+    std::array<char, kStampSuffixBytes> stamp_suffix{};
+    // If is_unindexed_request. The owner of the write keeps the bytes.
+    std::string_view request_id;
+  };
+  // If is_unindexed_request: that of its entry in the overlay's table.
+  uint64_t request_hash = 0;
 };
 
 struct Key final
@@ -102,6 +120,10 @@ struct PartitionName {
   PartitionName(std::string_view name, uint64_t stored_hash)
       : name(name), stored_hash(stored_hash), table_hash(hash_keyed(name)) {}
 
+  bool operator==(const PartitionName& other) const {
+    return table_hash == other.table_hash && are_equal_bytes(name, other.name);
+  }
+
   std::string_view name;
   // For placement and the store.
   uint64_t stored_hash = 0;
@@ -127,6 +149,10 @@ struct Partition final : Recycled<Partition> {
   KeySet keys;
   // The key in KeySpace::kRanges, if it exists.
   Key* range_key = nullptr;
+  // The key in KeySpace::kUnindexedRequests, if it exists.
+  Key* unindexed_requests_key = nullptr;
+  // The number of keys in KeySpace::kRequest.
+  uint32_t request_key_count = 0;
 };
 
 // Locks or writes in a partition that nothing else uses. They have no keys until something does.
@@ -166,13 +192,41 @@ class Overlay {
   Overlay& operator=(const Overlay&) = delete;
 
   // Starts to fetch what find_or_create_partition will read.
-  void prefetch_partition(const PartitionName& name) const { deferred_keys_.prefetch_entry(name.table_hash); }
+  void prefetch_partition(const PartitionName& name) const {
+    partitions_.prefetch_entry(name.table_hash);
+    deferred_keys_.prefetch_entry(name.table_hash);
+  }
+  // Starts to fetch what is_request_absent will read.
+  void prefetch_request(const PartitionName& name, std::string_view request_id) const;
+  // False only if the partition has no keys, deferred or not.
+  bool may_use_partition(const PartitionName& name) const {
+    const auto is_match = [](const auto& /*object*/) { return true; };
+    return deferred_keys_.find_object(name.table_hash, is_match) != nullptr ||
+           partitions_.find_object(name.table_hash, is_match) != nullptr;
+  }
+  // True only if the store has no row of `request_id`, not even a shadow row. It creates no key.
+  bool is_request_absent_in_store(std::string_view partition, uint64_t stored_hash,
+                                  std::string_view request_id) const;
+  // The same, but the row has no key and no write in `partition` either.
+  bool is_request_absent(const Partition& partition, std::string_view request_id) const;
   // The caller must create a key of the partition before it calls anything else.
   Partition& find_or_create_partition(const PartitionName& name);
   Partition& find_or_create_partition(std::string_view name, uint64_t stored_hash);
   static KeyRef find_or_create_key(Partition& partition, KeySpace space, std::string_view item);
   // Makes `write` the last write of the row `key`, or its base if write.is_resolved.
   void add_write(const RowKey& key, Write& write);
+  // Like add_write, but a request row may become unindexed. The caller must then keep write.request_id valid.
+  void add_write_lazily(const RowKey& key, Write& write);
+  // Starts to fetch what remove_write will touch.
+  void prefetch_write(const Write& write) const {
+    if (write.is_unindexed_request) {
+      unindexed_requests_.prefetch_entry(write.request_hash);
+    } else {
+      prefetch_object(write.key.get());
+    }
+  }
+  // Must precede the destruction of `write`.
+  void remove_write(Write& write);
   // Moves the stamped rows of a key in KeySpace::kPrefix to the keys of their items.
   static void index_stamped_rows(Key& prefix_key);
 
@@ -211,6 +265,12 @@ class Overlay {
     size_t guaranteed_bytes = 0;
   };
 
+  // Returns null if the row has no unindexed write.
+  Write* find_unindexed_request(const Partition& partition, std::string_view request_id,
+                                uint64_t request_hash) const;
+  void remove_unindexed_request(Write& write);
+  // Gives the unindexed write of `key`, which is in KeySpace::kRequest, to that key.
+  void index_request_row(Key& key);
   // Makes `value` the base of `key` if `is_admitted`, and records its size in any case.
   void store_loaded_value(Key& key, const Value& value, bool is_admitted);
   // Returns the entry of deferred_keys_ with `table_hash`, after removing it, or null.
@@ -223,6 +283,8 @@ class Overlay {
   PointerTable<std::unique_ptr<Partition>> partitions_;
   // By the table hash of a partition that is not in partitions_.
   PointerTable<DeferredKeys*> deferred_keys_;
+  // A hot partition has thousands of request ids in flight. As keys, they would slow down its whole KeySet.
+  PointerTable<Write*> unindexed_requests_;
   // Consecutive look-ups mostly name one partition.
   Partition* last_partition_ = nullptr;
   absl::flat_hash_map<ReadId, Load> loads_;

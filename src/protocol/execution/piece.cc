@@ -9,7 +9,8 @@ bool PieceContent::decode_operations(std::string_view bytes) {
   for (Decoder decoder(bytes); !decoder.is_empty();) {
     PieceOperation& operation = operations.emplace_back();
     if (!decoder.read(operation.index, operation) || !is_executable(operation, false)) return false;
-    if (operation.partition != partition_name.name) partition_name = PartitionName(operation.partition);
+    if (!are_equal_bytes(operation.partition, partition_name.name))
+      partition_name = PartitionName(operation.partition);
     operation.partition_name = partition_name;
   }
   return true;
@@ -18,7 +19,8 @@ bool PieceContent::decode_operations(std::string_view bytes) {
 void PieceContent::add_request_rows() {
   const PartitionName hashed_name = operations.empty() ? PartitionName() : operations.front().partition_name;
   for (const auto& [partition, role] : plan_rows(request_id, operations)) {
-    request_rows.push_back({partition == hashed_name.name ? hashed_name : PartitionName(partition), role});
+    request_rows.push_back(
+        {are_equal_bytes(partition, hashed_name.name) ? hashed_name : PartitionName(partition), role});
     const std::optional<RequestRowKind> kind = find_stored_kind(role, request_id);
     has_primary_rows |= kind == RequestRowKind::kPrimary;
     secondary_row_count += kind.has_value() && kind != RequestRowKind::kPrimary;

@@ -49,6 +49,7 @@ inline bool is_executable(const Operation& operation, bool allows_look_up) {
 struct RequestRow {
   PartitionName partition_name;
   RowRole role = RowRole::kIdPartition;
+  // Null during the piece's first evaluation if the row is absent and nothing else uses it.
   KeyRef key;
 };
 

@@ -23,13 +23,17 @@ LockMode get_own_mode(const PieceOperation& operation) {
 }  // namespace
 
 void PieceLoader::prefetch_rows(const PieceContent& content) {
+  uint64_t prefetched_hash = 0;
   for (const PieceOperation& operation : content.operations) {
-    overlay_.prefetch_partition(operation.partition_name);
+    if (std::exchange(prefetched_hash, operation.partition_name.table_hash) !=
+        operation.partition_name.table_hash)
+      overlay_.prefetch_partition(operation.partition_name);
     if (!operation.reads_item()) continue;
     reader_.prefetch_row(
         {RowKind::kItem, operation.partition, operation.item, operation.partition_name.stored_hash});
   }
   for (const RequestRow& row : content.request_rows) {
+    overlay_.prefetch_request(row.partition_name, content.request_id.id);
     reader_.prefetch_row(
         {RowKind::kRequest, row.partition_name.name, content.request_id.id, row.partition_name.stored_hash});
   }
@@ -41,7 +45,7 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
   bool is_alone = false;
   const auto find_partition = [&](const PartitionName& name) -> Partition& {
     if (partition != nullptr && partition->table_hash == name.table_hash &&
-        partition->get_name() == name.name)
+        are_equal_bytes(partition->get_name(), name.name))
       return *partition;
     const bool is_first = partition == nullptr;
     partition = &overlay_.find_or_create_partition(name);
@@ -56,18 +60,30 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
     content.has_expressions |= !operation.expressions.empty();
     has_scans |= space == KeySpace::kRanges;
     if (space == KeySpace::kItem && operation.item.size() >= kStampSuffixBytes) {
-      operation.prefix_key = Overlay::find_or_create_key(
-          *partition, KeySpace::kPrefix, operation.item.substr(0, operation.item.size() - kStampSuffixBytes));
+      operation.prefix_key =
+          Overlay::find_or_create_key(*partition, KeySpace::kPrefix, get_stamp_prefix(operation.item));
     }
   }
   if (overlay_.may_have_shadow_rows()) content.add_shadow_rows();
   for (RequestRow& row : content.request_rows) {
     const KeySpace space = row.role == RowRole::kShadow ? KeySpace::kShadowRequest : KeySpace::kRequest;
-    row.key = Overlay::find_or_create_key(find_partition(row.partition_name), space, content.request_id.id);
+    const Partition* bound_partition = partition;
+    Partition& row_partition = find_partition(row.partition_name);
+    // A later evaluation must bind the row, so a piece with many rows gains nothing by waiting for that.
+    const bool needs_no_key = content.request_rows.size() == 1 && &row_partition == bound_partition &&
+                              overlay_.is_request_absent(row_partition, content.request_id.id);
+    if (!needs_no_key) row.key = Overlay::find_or_create_key(row_partition, space, content.request_id.id);
   }
   choose_lock_modes(content);
   if (has_scans) create_scan_buffers(content);
   return is_alone ? partition : nullptr;
+}
+
+void PieceLoader::bind_request_key(PieceContent& content) {
+  if (content.request_rows.size() != 1 || content.request_rows[0].key.get() != nullptr) return;
+  RequestRow& row = content.request_rows[0];
+  row.key = Overlay::find_or_create_key(overlay_.find_or_create_partition(row.partition_name),
+                                        KeySpace::kRequest, content.request_id.id);
 }
 
 void PieceLoader::choose_lock_modes(PieceContent& content) {
@@ -121,6 +137,7 @@ Key* PieceLoader::load_request_rows(PieceContent& content) {
   for (size_t index = content.loaded_request_row_count;
        index < content.request_rows.size() && load_count < max_load_count; ++index) {
     const RequestRow& row = content.request_rows[index];
+    if (row.key.get() == nullptr) continue;
     Key& key = *row.key;
     if (!key.versions.has_value() && !overlay_.load_key(key)) {
       loading_key = &key;

@@ -16,6 +16,8 @@ class PieceLoader {
   void prefetch_rows(const PieceContent& content);
   // Returns the piece's partition if it has only one, and nothing else uses that. Otherwise returns null.
   const Partition* bind_keys(PieceContent& content);
+  // Creates the key that bind_keys has omitted (RequestRow::key), since the row may have changed meanwhile.
+  void bind_request_key(PieceContent& content);
   // Starts the next batch of reads of request rows, and returns a key that waits for one. Returns null if
   // they are in memory up to the first that exists.
   Key* load_request_rows(PieceContent& content);

@@ -66,6 +66,12 @@ void Scheduler::run_woken_pieces() {
 }
 
 void Scheduler::run_piece(Piece& piece) {
+  if (Evaluation* evaluation = clock_.now < piece.start_time_
+                                   ? nullptr
+                                   : evaluator_.try_evaluate_without_keys(piece.content, piece.lock_plan)) {
+    piece.on_evaluated(*evaluation);
+    return destroy_piece(piece);
+  }
   const bool has_permit = &piece == overdraft_piece_;
   load_budget_.begin_evaluation(piece.content.operations.size(), has_permit);
   Evaluation& evaluation = evaluator_.evaluate_piece(piece.content, piece.lock_plan);

@@ -16,8 +16,13 @@ bool is_secondary_row(const Effect& effect) {
   return effect.stores_request_row() && effect.request_header.kind != RequestRowKind::kPrimary;
 }
 
+// Returns those that are worth prefetching.
+std::span<const Write> get_first_writes(const WriteSet& set) {
+  return std::span(set.writes).first(std::min<size_t>(set.writes.size(), 4));
+}
+
 void prefetch_writes(const WriteSet& set) {
-  prefetch_bytes(set.writes.data(), std::min<size_t>(set.writes.size(), 4) * sizeof(Write));
+  prefetch_bytes(set.writes.data(), get_first_writes(set).size_bytes());
 }
 
 }  // namespace
@@ -31,10 +36,7 @@ WriteSet::WriteSet(WriteSets& owner, RecordId record, size_t effect_bytes)
 
 WriteSet::~WriteSet() {
   owner.memory_bytes_ -= memory_bytes;
-  for (Write& write : writes) {
-    if (write.key->reference_count > 1) write.key->versions.release_write(write);
-    write.unlink();
-  }
+  for (Write& write : writes) owner.overlay_.remove_write(write);
 }
 
 void WriteSet::on_settled(Durability durability) { owner.settle_set(*this, durability); }
@@ -58,8 +60,9 @@ WriteSets::~WriteSets() {
 //  - The secondary rows of the request id, if their copies of the results would be too large.
 // All records are in one epoch and have the same dependencies, so all survive or none does.
 void WriteSets::install_writes(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
-                               uint64_t touched_shards) {
-  if (exclusive_access != nullptr) return install_record(record, exclusive_access, touched_shards);
+                               uint64_t touched_shards, bool may_have_blocked_writes) {
+  if (exclusive_access != nullptr || (!may_have_blocked_writes && record.verdict.results.empty()))
+    return install_record(record, exclusive_access, touched_shards);
   const bool is_committed = record.verdict.outcome == Outcome::kCommitted;
   std::vector<Effect> blocked_writes;
   size_t secondary_row_count = 0;
@@ -151,8 +154,9 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
     write.value = set.is_resolved && row.is_delta ? Value::make_integer(*delta_result++) : row.value;
     write.is_delta = row.is_delta;
     write.is_resolved = set.is_resolved;
-    overlay_.add_write(row.key, write);
+    overlay_.add_write_lazily(row.key, write);
     buffer_.append_bytes(row.value.bytes);
+    if (write.is_unindexed_request) buffer_.append_bytes(row.key.item);
   }));
   // The log has the results once, but each request row has a copy.
   const size_t value_bytes = buffer_.get_view().size();
@@ -170,6 +174,9 @@ void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Ve
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
     bytes += write.value.bytes.size();
+    if (!write.is_unindexed_request) continue;
+    write.request_id = {bytes, write.request_id.size()};
+    bytes += write.request_id.size();
   }
 }
 
@@ -295,6 +302,9 @@ void WriteSets::evict_writes(EpochIndex applied_index) {
     for (size_t index = 0; index < count; ++index) {
       resolved_[index].set->prefetch_entry();
       prefetch_writes(*resolved_[index].set);
+    }
+    for (size_t index = 0; index < count; ++index) {
+      for (const Write& write : get_first_writes(*resolved_[index].set)) overlay_.prefetch_write(write);
     }
     for (; count > 0; --count) resolved_.pop_front();
   }

@@ -55,9 +55,10 @@ class WriteSets {
   ~WriteSets();
 
   // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
-  // already lost, it only closes record.prepare. `exclusive_access` may be null.
+  // already lost, it only closes record.prepare. `exclusive_access` may be null. `may_have_blocked_writes` is
+  // Evaluation::has_blocked_writes, if that is current.
   void install_writes(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
-                      uint64_t touched_shards);
+                      uint64_t touched_shards, bool may_have_blocked_writes = true);
   // For a new leader: installs an open record, and a row that is resolved in an epoch that is not applied.
   void restore_record(RecordId id, const WritesRecord& record);
   void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);

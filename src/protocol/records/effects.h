@@ -95,6 +95,8 @@ class EffectWriter {
     ++count_;
   }
 
+  // Returns that of the last effect.
+  std::string_view get_partition() const { return partition_; }
   EffectList get_list() const { return {count_, bytes_.get_view()}; }
 
  private:

@@ -56,7 +56,7 @@ class ChainIndex {
     return blocks_.empty() ? 0 : probe_slot(hash, is_match) & kReferenceMask;
   }
   uint64_t exchange_reference(uint64_t hash, uint64_t reference, auto is_match) {
-    reserve_entries(entry_count_ + 1);
+    if (entry_count_ == get_max_entry_count()) reserve_entries(entry_count_ + 1);
     const uint64_t previous = std::exchange(probe_slot(hash, is_match), (hash << kReferenceBits) | reference);
     entry_count_ += previous == 0 ? 1 : 0;
     return previous & kReferenceMask;

@@ -16,6 +16,7 @@ constexpr size_t kMaxKeyBatchCountPerSearch = 128;
 // rows.
 constexpr size_t kFirstExtentBytes = 1024;
 constexpr size_t kSmallExtentCount = 5;
+constexpr size_t kMaxVersionBytes = sizeof(RowVersion::clock) + kMaxVarintBytes;
 
 // Chains whose hashes collide are merged.
 constexpr auto kMatchAnyChain = [](uint64_t /*reference*/) { return true; };
@@ -27,38 +28,39 @@ WriteBuffer::~WriteBuffer() {
   retention_ != nullptr ? retention_->remove_bytes(memory_bytes_) : scheduler_.release_memory(memory_bytes_);
 }
 
-const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value, const RowVersion& version) {
+[[gnu::flatten]] const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value,
+                                                            const RowVersion& version) {
   const Tree tree = get_tree(key.kind);
   TreeRows& rows = trees_[tree];
-  const size_t key_size = get_stored_key_size(key);
-  const size_t value_size = get_encoded_size(value);
-  TIDELINE_CHECK(key_size <= UINT16_MAX && value_size <= BufferedRow::kMaxValueSize);
-  const size_t version_size =
-      tree == kRequestTree
-          ? 0
-          : sizeof(version.clock) + (version.delta_amount ? get_encoded_size(*version.delta_amount) : 0);
-  const size_t row_size = sizeof(BufferedRow) + key_size + value_size + version_size;
-  if (rows.extents.empty() || row_size > static_cast<size_t>(rows.limit - rows.extents.back().end)) {
-    add_extent(rows, row_size);
-  }
-  char* position = std::exchange(rows.extents.back().end, rows.extents.back().end + row_size);
+  const size_t max_key_size = kMaxKeyOverheadBytes + key.partition.size() + key.item.size();
+  const size_t max_value_size = 1 + kMaxVarintBytes + value.bytes.size();
+  TIDELINE_CHECK(max_key_size <= UINT16_MAX && max_value_size <= BufferedRow::kMaxValueSize);
+  // The slack is less than the bound of any row, so an extent that one large row has sized gets no other.
+  const size_t max_row_size = sizeof(BufferedRow) + max_key_size + max_value_size + kMaxVersionBytes;
+  if (rows.extents.empty() || max_row_size > static_cast<size_t>(rows.limit - rows.extents.back().end))
+    add_extent(rows, max_row_size);
+  char* const position = rows.extents.back().end;
   // Many buffers are appended to in turn, which the hardware prefetcher does not follow.
   constexpr size_t kPrefetchDistance = 256;
   prefetch_memory(position + kPrefetchDistance);
   prefetch_memory(position + kPrefetchDistance + 64);
-  auto* row =
-      new (position) BufferedRow{nullptr, static_cast<uint32_t>(value_size),
-                                 static_cast<uint32_t>(version_size), static_cast<uint16_t>(key_size)};
-  write_stored_key(key, position + sizeof(BufferedRow));
-  char* version_position = write_encoded(position + sizeof(BufferedRow) + key_size, value);
-  ++rows.row_count;
+  char* const key_begin = position + sizeof(BufferedRow);
+  char* const key_end = write_stored_key(key, key_begin);
+  char* const value_end = write_encoded(key_end, value);
+  char* end = value_end;
   if (tree == kRequestTree) {
-    max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix(row->get_key()));
+    max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix({key_begin, key_end}));
   } else {
-    std::memcpy(version_position, &version.clock, sizeof(version.clock));
-    if (version.delta_amount) write_encoded(version_position + sizeof(version.clock), *version.delta_amount);
+    std::memcpy(end, &version.clock, sizeof(version.clock));
+    end += sizeof(version.clock);
+    if (version.delta_amount) end = write_encoded(end, *version.delta_amount);
     max_clock_ = std::max(max_clock_, version.clock);
   }
+  auto* row = new (position)
+      BufferedRow{nullptr, static_cast<uint32_t>(value_end - key_end), static_cast<uint32_t>(end - value_end),
+                  static_cast<uint16_t>(key_end - key_begin)};
+  rows.extents.back().end = end;
+  ++rows.row_count;
   if (rows.is_indexed) {
     // Reading the partition back from the new row would wait for its stores.
     index_row(tree, rows.extents.size() - 1, *row,
@@ -67,7 +69,7 @@ const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value
   return *row;
 }
 
-void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
+[[gnu::noinline]] void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
   TIDELINE_CHECK((rows.extents.size() + 2) * BlockPool::kBlockBytes <= uint64_t{1}
                                                                            << ChainIndex::kReferenceBits);
   const bool is_in_pool = row_size <= BlockPool::kBlockBytes / 4 && rows.extents.size() >= kSmallExtentCount;
@@ -148,7 +150,7 @@ void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& r
   rows.pending_rows.push_back({chain_hash, rows.get_reference(extent_index, row)});
 }
 
-void WriteBuffer::link_pending_rows(TreeRows& rows) {
+[[gnu::noinline]] void WriteBuffer::link_pending_rows(TreeRows& rows) {
   const size_t initial_bytes = rows.chains.get_memory_bytes();
   for (const PendingRow& row : rows.pending_rows) rows.chains.prefetch_entry(row.hash);
   for (const auto& [hash, reference] : rows.pending_rows) {

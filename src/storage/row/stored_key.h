@@ -35,14 +35,17 @@ constexpr PartitionTag make_partition_tag(uint64_t partition_hash) {
   return (partition_hash * 0x9E3779B97F4A7C15) >> 32;
 }
 
+// A stored key exceeds its partition and item by at most this.
+constexpr size_t kMaxKeyOverheadBytes = sizeof(PartitionTag) + kMaxVarintBytes;
+
 inline size_t get_stored_key_size(const RowKey& key) {
   return is_request_row(key.kind) ? (key.kind == RowKind::kShadowRequest ? sizeof(kShadowKeyTag) : 0) +
                                         get_encoded_size(key.item) + key.partition.size()
                                   : sizeof(PartitionTag) + get_encoded_size(key.partition) + key.item.size();
 }
 
-// Writes get_stored_key_size(key) bytes to `output`.
-inline void write_stored_key(const RowKey& key, char* output) {
+// Writes get_stored_key_size(key) bytes to `output`, and returns their end.
+[[gnu::flatten]] inline char* write_stored_key(const RowKey& key, char* output) {
   const bool is_request = is_request_row(key.kind);
   if (key.kind == RowKind::kShadowRequest) *output++ = kShadowKeyTag;
   if (!is_request) {
@@ -50,8 +53,8 @@ inline void write_stored_key(const RowKey& key, char* output) {
     std::memcpy(output, &tag, sizeof(tag));
     output += sizeof(tag);
   }
-  const std::string_view suffix = is_request ? key.partition : key.item;
-  std::copy(suffix.begin(), suffix.end(), write_encoded(output, is_request ? key.item : key.partition));
+  output = write_encoded(output, is_request ? key.item : key.partition);
+  return copy_bytes(output, is_request ? key.partition : key.item);
 }
 
 // Reverses write_stored_key for a key of kRequestTree. Returns none if `stored_key` is malformed.
@@ -83,10 +86,9 @@ class KeyEncoder {
  public:
   // The result is valid until the next call.
   std::string_view encode_key(const RowKey& key) {
-    const size_t size = get_stored_key_size(key);
-    if (size > buffer_.size()) buffer_.resize(size);
-    write_stored_key(key, buffer_.data());
-    return {buffer_.data(), size};
+    const size_t max_size = kMaxKeyOverheadBytes + key.partition.size() + key.item.size();
+    if (max_size > buffer_.size()) buffer_.resize(max_size);
+    return {buffer_.data(), write_stored_key(key, buffer_.data())};
   }
 
  private:
