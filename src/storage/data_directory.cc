@@ -190,15 +190,14 @@ void DataDirectory::check_files_exist() const {
   }
 }
 
-void DataDirectory::write_waiver(const SiteWaiver& scope, const MachineState& machine_state) {
+void DataDirectory::write_waiver(const SiteWaiver& scope, const std::string& witness_name) {
   Waiver waiver = read_waiver();
-  if (!waiver.machine_state.is_unchanged_in(machine_state)) waiver.scope = {};
-  waiver.machine_state = machine_state;
+  if (!waiver.token.redeem_token(witness_name)) waiver.scope = {};
   for (const SiteId site : scope.sites) {
     if (std::ranges::count(waiver.scope.sites, site) == 0) waiver.scope.sites.push_back(site);
   }
   waiver.scope.are_other_machines_retired |= scope.are_other_machines_retired;
-  waiver.id = generate_unique_id();
+  waiver.token = WaiverToken::create_token(witness_name);
   write_envelope_file(file_system_, directory_ / kWaiverName, encode(waiver));
 }
 

@@ -30,12 +30,9 @@ struct ReportedDamage {
 
 struct Waiver {
   SiteWaiver scope;
-  // Random. It reveals a waiver that a backup has brought back.
-  uint64_t id = 0;
-  // At the time of the waiver, which counts only while that is unchanged.
-  MachineState machine_state;
+  WaiverToken token;
 
-  TIDELINE_FIELDS(scope, id, machine_state)
+  TIDELINE_FIELDS(scope, token)
 };
 
 // The layout of a node's directory, and its small files: the identity, the node record, the waiver and the
@@ -77,7 +74,7 @@ class DataDirectory {
   void check_files_exist() const;
 
   // Adds `scope` to the waiver of the next start.
-  void write_waiver(const SiteWaiver& scope, const MachineState& machine_state);
+  void write_waiver(const SiteWaiver& scope, const std::string& witness_name);
   // Removes the waiver durably. The result has no sites if there is none.
   Waiver take_waiver();
 

@@ -39,13 +39,12 @@ class DiskNodeStorage final : public NodeStorage {
     FileOwner& owner = context_.file_owner = directory_.get_owner();
     owner.start_id = generate_unique_id();
     owner.previous_start_id = read_last_start_id(context_.file_system, directory_.get_log_directory(), owner);
-    const MachineState machine_state = LocalWitness::read_machine_state(config_.local_witness_name);
     free_full_volumes();
+    take_waiver();
     record_ = directory_.recover_record();
     recover_replicas();
     directory_.mark_log_used();
     recovered_sequence_ = log_->get_synced_sequence();
-    take_waiver(machine_state);
     start_removal_detector();
     start_scrubber();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
@@ -155,16 +154,16 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
-  // `machine_state` is from before this start has opened the log.
-  void take_waiver(const MachineState& machine_state) {
+  // It must precede the opening of the log, which changes the local witness.
+  void take_waiver() {
     const Waiver waiver = directory_.take_waiver();
-    if (waiver.scope.sites.empty() || (waiver.machine_state.is_unchanged_in(machine_state) &&
-                                       LocalWitness::record_waiver(config_.local_witness_name, waiver.id))) {
+    if (waiver.scope.sites.empty() || waiver.token.redeem_token(config_.local_witness_name)) {
       waiver_ = waiver.scope;
     } else {
       spdlog::warn(
-          "ignoring the waiver, because it is from before an earlier start or a reboot, or from another peer "
-          "address or machine");
+          "ignoring the waiver, because it is from before an earlier start or a reboot, or because "
+          "waive-site "
+          "had another /dev/shm, user or peer address");
     }
   }
 
@@ -450,7 +449,7 @@ absl::Status NodeStorage::waive_sites(const StorageLocation& location, const std
                                       const SiteWaiver& waiver) {
   return update_directory(location, DataDirectory::IfMissing::kRefuse, [&](DataDirectory& directory) {
     directory.check_contents();
-    directory.write_waiver(waiver, LocalWitness::read_machine_state(local_witness_name));
+    directory.write_waiver(waiver, local_witness_name);
   });
 }
 

@@ -429,11 +429,34 @@ TEST_F(LocalWitnessTest, IgnoresAWaiverThatABackupBringsBackAfterTheSharedMemory
   }
 }
 
-TEST(MachineStateTest, ShowsARebootWithoutALocalWitness) {
-  const MachineState state = LocalWitness::read_machine_state("");
-  EXPECT_EQ(state.boot_id.size(), 36U);
-  EXPECT_TRUE(state.is_unchanged_in({state.boot_id, /*segment_salt=*/7}));
-  EXPECT_FALSE(state.is_unchanged_in({"another boot"}));
+// The waiver was given after a reboot, so it saw no witness either.
+TEST_F(LocalWitnessTest, IgnoresAUsedWaiverIfTheSharedMemoryIsEmptyAgain) {
+  const std::string& name = node_.config.local_witness_name;
+  node_.close();
+  LocalWitness::remove_witness(name);
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, {.sites = {2}}), absl::OkStatus());
+  replace_with_copy(directory_, backup_);
+  for (const size_t site_count : {1, 0}) {
+    node_.reopen();
+    EXPECT_EQ(node_.storage->get_waiver().sites.size(), site_count);
+    node_.close();
+    replace_with_copy(backup_, directory_);
+    LocalWitness::remove_witness(name);
+  }
+}
+
+TEST_F(LocalWitnessTest, IgnoresAnUnusedWaiverIfTheNodeHasRunOnAnotherDisk) {
+  const std::string& name = node_.config.local_witness_name;
+  node_.close();
+  LocalWitness::remove_witness(name);
+  replace_with_copy(directory_, backup_);
+  ASSERT_EQ(NodeStorage::waive_sites(node_.config.location, name, {.sites = {2}}), absl::OkStatus());
+  for (int count = 0; count < 2; ++count) {
+    swap_paths(directory_, backup_);
+    node_.reopen();
+    EXPECT_TRUE(node_.storage->get_waiver().sites.empty());
+    node_.close();
+  }
 }
 
 TEST_F(LocalWitnessTest, DoesNotProveADiskThatReturnsAfterAnotherHasRun) {

@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "base/hash.h"
+#include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 
 namespace tideline {
@@ -25,8 +26,7 @@ MachineId read_machine_id() {
   return text.empty() ? kUnknownMachine : hash_bytes(text);
 }
 
-// That object has the id of each waiver that the node has used.
-std::string get_waiver_object_name(const std::string& name) { return name + "-waivers"; }
+std::string get_token_name(uint64_t id) { return fmt::format("/tideline-waiver-{:016x}", id); }
 
 // A node with a new peer address has left a witness under its earlier name, which would vouch for a backup.
 void remove_witnesses_of_segments(std::span<const uint64_t> segment_salts) {
@@ -97,9 +97,7 @@ void LocalWitness::create_object() {
   close_object();
 }
 
-void LocalWitness::remove_witness(const std::string& name) {
-  for (const std::string& object_name : {name, get_waiver_object_name(name)}) shm_unlink(object_name.c_str());
-}
+void LocalWitness::remove_witness(const std::string& name) { shm_unlink(name.c_str()); }
 
 std::optional<uint64_t> LocalWitness::read_segment_salt(const std::string& name) {
   const int descriptor = name.empty() ? -1 : shm_open(name.c_str(), O_RDONLY, 0);
@@ -109,22 +107,22 @@ std::optional<uint64_t> LocalWitness::read_segment_salt(const std::string& name)
   return position ? std::optional(position->segment_salt) : std::nullopt;
 }
 
-MachineState LocalWitness::read_machine_state(const std::string& name) {
-  MachineState state{.segment_salt = read_segment_salt(name).value_or(0)};
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> state.boot_id;
-  return state;
+WaiverToken WaiverToken::create_token(const std::string& witness_name) {
+  const WaiverToken token{generate_unique_id(), LocalWitness::read_segment_salt(witness_name).value_or(0)};
+  const std::string name = get_token_name(token.id);
+  const int descriptor = shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) {
+    throw StorageError(
+        absl::StatusCode::kInternal,
+        fmt::format("cannot create the shared memory {}: {}", name, std::generic_category().message(errno)));
+  }
+  close(descriptor);
+  return token;
 }
 
-bool LocalWitness::record_waiver(const std::string& name, uint64_t waiver_id) {
-  if (name.empty()) return true;
-  const int descriptor = shm_open(get_waiver_object_name(name).c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
-  if (descriptor < 0) return true;
-  bool is_new = true;
-  for (uint64_t id = 0; is_new && read(descriptor, &id, sizeof(id)) == sizeof(id);) is_new = id != waiver_id;
-  if (is_new && write(descriptor, &waiver_id, sizeof(waiver_id)) != sizeof(waiver_id))
-    spdlog::warn("cannot record the waiver in the shared memory {}", get_waiver_object_name(name));
-  close(descriptor);
-  return is_new;
+bool WaiverToken::redeem_token(const std::string& witness_name) const {
+  return shm_unlink(get_token_name(id).c_str()) == 0 &&
+         segment_salt == LocalWitness::read_segment_salt(witness_name).value_or(0);
 }
 
 void LocalWitness::record_sync(uint64_t segment_salt, LogSequence sequence) {

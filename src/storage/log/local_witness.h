@@ -12,18 +12,20 @@
 
 namespace tideline {
 
-// What a process sees of a stopped node's machine. No restore of a disk brings it back.
-struct MachineState {
-  std::string boot_id;
-  // From LocalWitness::read_segment_salt, or 0. Another container or user may not see the node's witness.
+// Lets a waiver count once, and only on the machine and in the state in which it was given. The waiver's file
+// has these fields, and shared memory has an object that is named after `id`. A backup brings back only the
+// file.
+struct WaiverToken {
+  // `witness_name` is as in LocalWitness. Throws StorageError.
+  static WaiverToken create_token(const std::string& witness_name);
+  // Removes the object. Returns false if that was gone, or if the node has run since create_token.
+  bool redeem_token(const std::string& witness_name) const;
+
+  uint64_t id = 0;
+  // From LocalWitness::read_segment_salt, or 0.
   uint64_t segment_salt = 0;
 
-  // False if `later` shows that the machine has rebooted, or that the node has run.
-  bool is_unchanged_in(const MachineState& later) const {
-    return boot_id == later.boot_id && (segment_salt == 0 || segment_salt == later.segment_salt);
-  }
-
-  TIDELINE_FIELDS(boot_id, segment_salt)
+  TIDELINE_FIELDS(id, segment_salt)
 };
 
 // One thread at a time may call it.
@@ -41,9 +43,6 @@ class LocalWitness {
   // Returns the salt of the segment of the last recorded sync. A log without that segment gets a new
   // incarnation.
   static std::optional<uint64_t> read_segment_salt(const std::string& name);
-  static MachineState read_machine_state(const std::string& name);
-  // Returns false if the node has used the waiver `waiver_id` before on this machine.
-  static bool record_waiver(const std::string& name, uint64_t waiver_id);
 
   // The recovered log ends at `sequence`, and its segments have the salts `segment_salts`.
   StartEvidence collect_evidence(std::span<const uint64_t> segment_salts, LogSequence sequence) const;
