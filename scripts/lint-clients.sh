@@ -31,7 +31,7 @@ lint_java() {
   local classes=$temporary_directory/classes directory class_path
   class_path=$(printf '/usr/share/java/%s.jar:' protobuf grpc-{api,context} gson junit4)$classes
   mkdir "$classes"
-  protoc --proto_path=proto --java_out="$temporary_directory" tideline/v1/tideline.proto
+  protoc --proto_path=proto --java_out="$temporary_directory" tideline/v1/{tideline,feed}.proto
   javac -d "$classes" -cp "$class_path" "$temporary_directory"/tideline/v1/*.java
   for directory in clients/java/{src/{main,test}/java/tideline/client,examples/wallet} tests/conformance/drivers/java; do
     # Debian's jars name optional jars and annotations that are not on the class path.

@@ -20,11 +20,12 @@ const tickInterval = 10 * time.Millisecond
 // A Client batches the requests of all goroutines on one stream, resends them with the same request id until their
 // deadline, and moves to another node when one fails. Create one per process.
 type Client struct {
-	options      Options
-	creationTime time.Time
-	hasRequests  chan struct{}
-	closed       chan struct{}
-	goroutines   sync.WaitGroup
+	endpointNames []string
+	options       Options
+	creationTime  time.Time
+	hasRequests   chan struct{}
+	closed        chan struct{}
+	goroutines    sync.WaitGroup
 
 	// mutex guards the following, and all requests and endpoints.
 	mutex      sync.Mutex
@@ -47,6 +48,7 @@ func NewClient(endpoints []string, options Options) (*Client, error) {
 	}
 	c := &Client{
 		options: options, creationTime: time.Now(), hasRequests: make(chan struct{}, 1), closed: make(chan struct{}),
+		endpointNames: append([]string(nil), endpoints...),
 	}
 	c.dispatcher = newDispatcher(newEndpointSet(endpoints, options, c.openStream), options)
 	c.startGoroutine(c.runDispatcher)

@@ -135,12 +135,18 @@ func (s *stream) openChannel(name string) (*grpc.ClientConn, error) {
 		dialer := net.Dialer{Control: selectCongestionControl}
 		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port))
 	}
+	return s.client.dialChannel(s.ctx, name, dialOnce)
+}
+
+func (c *Client) dialChannel(
+	ctx context.Context, name string, dial func(context.Context, string) (net.Conn, error),
+) (*grpc.ClientConn, error) {
 	// The package credentials/insecure is newer than the gRPC of Debian 12.
 	security := grpc.WithInsecure()
-	if config := s.client.options.TLS; config != nil {
+	if config := c.options.TLS; config != nil {
 		security = grpc.WithTransportCredentials(credentials.NewTLS(config))
 	}
-	return grpc.DialContext(s.ctx, "passthrough:///"+name, security, grpc.WithContextDialer(dialOnce))
+	return grpc.DialContext(ctx, "passthrough:///"+name, security, grpc.WithContextDialer(dial))
 }
 
 func (s *stream) writeBatches(call pb.Tideline_ExecuteStreamClient) {

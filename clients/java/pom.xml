@@ -62,6 +62,7 @@
                 <argument>--proto_path=${project.basedir}/../../proto</argument>
                 <argument>--java_out=.</argument>
                 <argument>tideline/v1/tideline.proto</argument>
+                <argument>tideline/v1/feed.proto</argument>
               </arguments>
             </configuration>
           </execution>

@@ -3,6 +3,7 @@
 from ._async_client import AsyncClient
 from ._blocking_client import Client
 from ._expression import Expression, ReadHandle, get_cluster_time, maximum, minimum, multiply_divide, select
+from ._feed import FeedBatch, FeedChange, FeedError, FeedErrorKind, FeedOptions, FeedTransaction
 from ._interactive import AsyncInteractiveTransaction, InteractiveTransaction
 from ._options import ClientOptions, IdScope, TlsOptions
 from ._request import generate_request_id
@@ -46,6 +47,12 @@ __all__ = [
     "Expired",
     "Expression",
     "Failure",
+    "FeedBatch",
+    "FeedChange",
+    "FeedError",
+    "FeedErrorKind",
+    "FeedOptions",
+    "FeedTransaction",
     "IdConflict",
     "IdScope",
     "InteractiveTransaction",

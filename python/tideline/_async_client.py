@@ -2,12 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from datetime import datetime
 from typing import Any, Self, TypeVar
 
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
+from ._feed import FeedBatch, FeedOptions
 from ._interactive import AsyncInteractiveTransaction
 from ._options import ClientOptions, IdScope
 from ._process import is_grpc_usable
@@ -117,6 +118,14 @@ class AsyncClient:
             lambda: self._dispatcher.get_deadline(timeout),
             lambda submission: asyncio.create_task(self._read_snapshot(Transaction(), submission)),
         )
+
+    def read_feed(self, options: FeedOptions = FeedOptions()) -> AsyncGenerator[FeedBatch, None]:
+        """Iterate over the batches of the change feed, which come at least once a second and may be empty.
+
+        After a failure, the feed continues at the last cursor. It raises FeedError if the cluster refuses the
+        request, or serves no batch for ClientOptions.timeout.
+        """
+        return self._dispatcher.make_feed_reader(options).iterate_batches_async()
 
     async def look_up(
         self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None

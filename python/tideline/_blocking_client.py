@@ -7,13 +7,14 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import Future
 from datetime import datetime
 from typing import Any, Self, TypeVar
 
 from ._attempt_loop import AttemptLoop
 from ._dispatcher import Dispatcher
+from ._feed import FeedBatch, FeedOptions
 from ._interactive import Attempt, InteractiveTransaction, run_without_loop
 from ._options import ClientOptions, IdScope
 from ._process import check_grpc_usable, is_grpc_usable
@@ -176,6 +177,11 @@ class Client:
             lambda: self._dispatcher.get_deadline(timeout),
             lambda submission: self._start_request(Transaction(), submission),
         )
+
+    def read_feed(self, options: FeedOptions = FeedOptions()) -> Generator[FeedBatch, None, None]:
+        """Iterate over the batches of the change feed. See AsyncClient.read_feed."""
+        self._check_may_block()
+        return self._dispatcher.make_feed_reader(options).iterate_batches()
 
     def look_up(self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None) -> Result[None]:
         """Return the stored result of `request_id`, or Unknown if there is none yet."""

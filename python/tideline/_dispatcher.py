@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 from ._budget import PendingBudget, ResendPacer
 from ._endpoints import Endpoint, EndpointSet
+from ._feed import FeedOptions, FeedReader
 from ._options import ClientOptions, convert_seconds
 from ._probe import MIN_PROBE_TAG
 from ._process import check_grpc_usable, record_client_close
@@ -28,13 +29,14 @@ _PINNED_KINDS = (RequestKind.PINNED_READ, RequestKind.PIN_RENEWAL)
 
 
 class Dispatcher:
-    """All methods but the constructor and get_deadline run on the event loop."""
+    """All methods but the constructor, make_feed_reader and get_deadline run on the event loop."""
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
         self.budget = PendingBudget(options)
         self._options = options
         self._resend_pacer = ResendPacer(options.resend_budget)
         self._endpoints = EndpointSet(addresses, options, self)
+        self._feed_endpoints = [addresses] if isinstance(addresses, str) else list(addresses)
         self._active_requests: set[Request] = set()
         self._queued_requests: OrderedDict[Request, None] = OrderedDict()
         self._is_send_scheduled = False
@@ -46,11 +48,17 @@ class Dispatcher:
         self._expiry_time = math.inf
         self._expiry_timer: asyncio.TimerHandle | None = None
 
-    def get_deadline(self, timeout: float | None) -> float:
-        """Every call starts here. Raise RuntimeError if the client can take no more."""
+    def _check_open(self) -> None:
         check_grpc_usable()
         if self._is_closed:
             raise RuntimeError("the client is closed")
+
+    def make_feed_reader(self, options: FeedOptions) -> FeedReader:
+        return FeedReader(self._feed_endpoints, self._options, options, self._check_open)
+
+    def get_deadline(self, timeout: float | None) -> float:
+        """Every request starts here. Raise RuntimeError if the client can take no more."""
+        self._check_open()
         seconds = self._options.timeout if timeout is None else convert_seconds("timeout", timeout)
         return time.monotonic() + seconds
 

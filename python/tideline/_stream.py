@@ -36,7 +36,6 @@ def _make_channel_target(endpoint: str) -> str:
 class ChannelFactory:
     def __init__(self, tls: TlsOptions | None) -> None:
         self._arguments: list[tuple[str, int | str]] = [
-            ("grpc.max_receive_message_length", 32 << 20),
             # Each stream connects anew, without the reconnection backoff of an earlier one.
             ("grpc.use_local_subchannel_pool", 1),
             # Only the library resends, so that its count of sends is exact.
@@ -57,14 +56,23 @@ class ChannelFactory:
             self._credentials = grpc.ssl_channel_credentials(*contents)
 
     def open_channel(self, address: NodeAddress) -> grpc.aio.Channel:
-        arguments = self._arguments
+        return self._open_channel(grpc.aio, address, 32 << 20)
+
+    def open_feed_channel(self, address: NodeAddress) -> grpc.Channel:
+        """Return a blocking channel without a receive limit."""
+        return self._open_channel(grpc, address, -1)
+
+    def _open_channel(self, grpc_module: Any, address: NodeAddress, max_response_bytes: int) -> Any:
+        arguments = [*self._arguments, ("grpc.max_receive_message_length", max_response_bytes)]
         # Without TLS, too, this sets the authority of the calls.
         if name := self._server_name or address.authority:
             arguments = [*arguments, ("grpc.ssl_target_name_override", name)]
         with select_poller():
             if self._credentials is None:
-                return grpc.aio.insecure_channel(address.target, arguments)
-            return grpc.aio.secure_channel(_make_channel_target(address.target), self._credentials, arguments)
+                return grpc_module.insecure_channel(address.target, arguments)
+            return grpc_module.secure_channel(
+                _make_channel_target(address.target), self._credentials, arguments
+            )
 
 
 def _find_grpc_tasks() -> set[asyncio.Task[Any]]:

@@ -13,6 +13,8 @@ hexadecimal, and 64-bit integers are decimal strings. Absent members of a result
   look_up        partition, request_id
   read_snapshot  operations, fresh, token, max_staleness_ms (0 for the default)
   read_pinned    partition (a prefix), item; it pins a snapshot and makes each kind of pass
+  read_feed      the fields of FeedRequest with partition for the prefix, and max_count, the number of
+                 transactions after which the consumer stops. The result's token is the last cursor.
 
 operations.py has the encoding of operations, and the class Result the members of a result.
 """
@@ -72,6 +74,9 @@ class Result:
     pinned_rows: list = ()
     partitions: list = ()
     sum: list = ()
+    # read_feed: each [stamp, request_id, is_primary, changes], and each change as
+    # [partition, item, a value or "amount:N", is_foreign]. The outcome is ok, or the kind of the error.
+    transactions: list = ()
 
     def __post_init__(self):
         for name in ("request_id", "id_partition", "stamp", "token"):
@@ -83,6 +88,14 @@ class Result:
         self.pinned_rows = self.decode_rows(self.pinned_rows)
         self.partitions = [bytes.fromhex(partition) for partition in self.partitions]
         self.sum = [int(number) for number in self.sum]
+        self.transactions = [
+            (bytes.fromhex(stamp), bytes.fromhex(request_id), is_primary, self.decode_changes(changes))
+            for stamp, request_id, is_primary, changes in self.transactions
+        ]
+
+    @staticmethod
+    def decode_changes(changes):
+        return [(*map(bytes.fromhex, key), effect, is_foreign) for *key, effect, is_foreign in changes]
 
     @staticmethod
     def decode_rows(rows):
@@ -148,7 +161,15 @@ class Driver:
             call.events.put(None)
 
     def _start_call(self, command, **members):
-        for name in members.keys() & {"request_id", "id_partition", "token", "partition", "item"}:
+        for name in members.keys() & {
+            "request_id",
+            "id_partition",
+            "token",
+            "partition",
+            "item",
+            "cursor",
+            "end_cursor",
+        }:
             members[name] = encode_bytes(members[name])
         call_id = next(self._call_ids)
         call = self._calls[call_id] = Call()
@@ -198,3 +219,8 @@ class Driver:
 
     def read_pinned(self, partition_prefix, item):
         return self._start_call("read_pinned", partition=partition_prefix, item=item).wait_for_result()
+
+    def read_feed(self, **options):
+        defaults = dict(cursor=b"", end_cursor=b"", partition=b"", consumer_index=0, consumer_count=1)
+        defaults |= dict(from_oldest=False, until_present=False, unordered=False, max_count=1 << 30)
+        return self._start_call("read_feed", **defaults | options).wait_for_result()

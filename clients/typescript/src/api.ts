@@ -1,4 +1,4 @@
-// The messages of tideline.proto.
+// The messages of tideline.proto and feed.proto.
 import { tideline } from "../generated/api";
 
 export import api = tideline.v1;

@@ -2,6 +2,7 @@ import { api } from "./api";
 import { type Bytes, checkOptions, convertBytes, convertDuration, parseEndpoint } from "./arguments";
 import { Dispatcher } from "./dispatcher";
 import { type Endpoint, EndpointSet } from "./endpoints";
+import { type FeedBatch, type FeedOptions, type FeedSettings, readFeed } from "./feed";
 import {
   CALL_OPTION_TYPES,
   type CallOptions,
@@ -28,6 +29,8 @@ const TICK_INTERVAL_MS = 10;
 export class Client {
   readonly #dispatcher: Dispatcher;
   readonly #timeoutMs: number;
+  readonly #feedSettings: FeedSettings;
+  readonly #closeController = new AbortController();
   #tickTimer: NodeJS.Timeout | undefined;
   #isSendScheduled = false;
 
@@ -42,6 +45,14 @@ export class Client {
     this.#timeoutMs = convertDuration("timeoutMs", timeoutMs);
     const failoverTimeout = convertDuration("failoverTimeoutMs", failoverTimeoutMs);
     const openChannel = createChannelFactory(options.tls);
+    this.#feedSettings = {
+      endpoints: [...endpoints],
+      clusterId,
+      timeoutMs: this.#timeoutMs,
+      failoverTimeoutMs: failoverTimeout,
+      openChannel,
+      closeSignal: this.#closeController.signal,
+    };
     const openStream = (endpoint: Endpoint) => new Stream(this.#dispatcher, endpoint, openChannel);
     const endpointSet = new EndpointSet(endpoints, clusterId, failoverTimeout, openStream, options.discoverNodes);
     this.#dispatcher = new Dispatcher(endpointSet, resendBudget);
@@ -49,6 +60,7 @@ export class Client {
 
   /** Ends the unfinished requests as if they had timed out, and disconnects, which lets the process exit. */
   close(): void {
+    this.#closeController.abort(new Error("the client is closed"));
     this.#dispatcher.close(performance.now());
   }
 
@@ -93,6 +105,14 @@ export class Client {
     const submitRead = (readOptions: api.IReadOptions) =>
       this.#submitRequest<SnapshotResult>(new Transaction(), options, readOptions);
     return new Snapshot(requireSuccess(await submitRead({ mode: Mode.FRESH })), submitRead);
+  }
+
+  /**
+   * Yields the batches of the change feed, which come at least once a second and may be empty. After a failure, it
+   * continues at the last cursor. Throws FeedError if the cluster refuses the request, or serves no batch in time.
+   */
+  readFeed(options: FeedOptions = {}): AsyncGenerator<FeedBatch> {
+    return readFeed(options, this.#feedSettings);
   }
 
   #submitRequest<R extends Result | SnapshotResult>(

@@ -2,6 +2,7 @@
 export type { Bytes, Integer } from "./arguments";
 export { Client } from "./client";
 export { Expression, type Operand, Read } from "./expression";
+export { type FeedBatch, type FeedChange, FeedError, type FeedOptions, type FeedTransaction } from "./feed";
 export type { CallOptions, ClientOptions, ExecuteOptions, SnapshotOptions, TlsOptions } from "./options";
 export type {
   Aborted,

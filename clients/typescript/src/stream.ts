@@ -14,7 +14,7 @@ import { decodeBytes, EMPTY_BYTES } from "./result";
 const SERVICE_PATH = "/tideline.v1.Tideline";
 
 /** Opens a channel to `target`, which is an address of the endpoint `name`. */
-export type ChannelFactory = (target: string, name: string) => grpc.Client;
+export type ChannelFactory = (target: string, name: string, maxResponseBytes?: number) => grpc.Client;
 
 function loadSecureContext(tls: TlsOptions): SecureContext {
   checkOptions(tls, TLS_OPTION_TYPES);
@@ -31,7 +31,7 @@ function loadSecureContext(tls: TlsOptions): SecureContext {
 
 export function createChannelFactory(tls: TlsOptions | undefined): ChannelFactory {
   const context = tls === undefined ? undefined : loadSecureContext(tls);
-  return (target, name) => {
+  return (target, name, maxResponseBytes = 32 << 20) => {
     const serverName = tls?.serverName ?? parseEndpoint(name)?.host ?? name;
     const credentials = context
       ? grpc.credentials.createFromSecureContext(context, {
@@ -42,7 +42,7 @@ export function createChannelFactory(tls: TlsOptions | undefined): ChannelFactor
       "grpc.default_authority": name,
       // This only sets the server name indication, which must not be an IP address.
       "grpc.ssl_target_name_override": isIP(serverName) ? "tideline.invalid" : serverName,
-      "grpc.max_receive_message_length": 32 << 20,
+      "grpc.max_receive_message_length": maxResponseBytes,
       // Each stream has a connection of its own, without the reconnection backoff of an earlier one.
       "grpc.use_local_subchannel_pool": 1,
       // Only the dispatcher resends, so that its count of sends is exact.

@@ -188,6 +188,40 @@ Json read_pinned(Client& client, const std::string& prefix, const std::string& i
   return result;
 }
 
+Json encode_feed_transaction(const FeedTransaction& transaction) {
+  Json changes = Json::array();
+  for (const FeedChange& change : transaction.changes) {
+    const std::string integer = std::to_string(change.integer);
+    const std::array<std::string, 4> effects = {"absent", "bytes:" + encode_bytes(change.bytes),
+                                                "integer:" + integer, "amount:" + integer};
+    changes.push_back({encode_bytes(change.partition), encode_bytes(change.item),
+                       effects.at(static_cast<size_t>(change.kind)), change.is_foreign});
+  }
+  return {encode_bytes(transaction.stamp), encode_bytes(transaction.request_id), transaction.is_primary,
+          changes};
+}
+
+Json read_feed(const Client& client, const Json& command) {
+  const FeedOptions options{get_bytes(command, "cursor"),     command.at("from_oldest"),
+                            get_bytes(command, "end_cursor"), command.at("until_present"),
+                            command.at("unordered"),          get_bytes(command, "partition"),
+                            command.at("consumer_index"),     command.at("consumer_count")};
+  Json result{{"outcome", "ok"}, {"transactions", Json::array()}};
+  try {
+    client.read_feed(options, [&](const FeedBatch& batch) {
+      for (const FeedTransaction& transaction : batch.transactions)
+        result["transactions"].push_back(encode_feed_transaction(transaction));
+      result["token"] = encode_bytes(batch.cursor);
+      return result["transactions"].size() < command.at("max_count").get<size_t>();
+    });
+  } catch (const FeedError& error) {
+    result["outcome"] =
+        std::array{"unavailable", "out_of_range", "refused"}.at(static_cast<size_t>(error.get_kind()));
+    result["message"] = error.what();
+  }
+  return result;
+}
+
 void submit_request(Client& client, const Json& command) {
   const int call_id = command.at("id");
   Callbacks callbacks{
@@ -225,6 +259,8 @@ void run_command(std::optional<Client>& client, const Json& command) {
       client.reset();
     } else if (command.at("command") == "read_pinned") {
       result = read_pinned(client.value(), get_bytes(command, "partition"), get_bytes(command, "item"));
+    } else if (command.at("command") == "read_feed") {
+      result = read_feed(client.value(), command);
     } else {
       return submit_request(client.value(), command);
     }

@@ -143,6 +143,38 @@ async def read_pinned(client, partition, item):
     }
 
 
+def encode_feed_transaction(transaction):
+    changes = [
+        [
+            partition.hex(),
+            item.hex(),
+            encode_value(value) if amount is None else f"amount:{amount}",
+            is_foreign,
+        ]
+        for partition, item, value, amount, is_foreign in transaction.changes
+    ]
+    return [transaction.stamp.hex(), transaction.request_id.hex(), transaction.is_primary, changes]
+
+
+async def read_feed(client, command):
+    names = ("from_oldest", "until_present", "unordered", "consumer_index", "consumer_count")
+    options = tideline.FeedOptions(
+        partition_prefix=bytes.fromhex(command["partition"]),
+        **{name: bytes.fromhex(command[name]) for name in ("cursor", "end_cursor")},
+        **{name: command[name] for name in names},
+    )
+    result = {"outcome": "ok", "transactions": []}
+    try:
+        async for batch in client.read_feed(options):
+            result["transactions"] += map(encode_feed_transaction, batch.transactions)
+            result["token"] = batch.cursor.hex()
+            if len(result["transactions"]) >= command["max_count"]:
+                break
+    except tideline.FeedError as error:
+        result |= {"outcome": error.kind.value, "message": str(error)}
+    return result
+
+
 async def run_command(clients, command):
     names = command.keys() & {"request_id", "id_partition", "token", "partition", "item"}
     options = {name: bytes.fromhex(command[name]) for name in names}
@@ -169,6 +201,8 @@ async def run_command(clients, command):
                 "max_staleness": command["max_staleness_ms"] / 1000 or None,
             }
             return encode_result(await clients[0].read_snapshot(transaction, **options))
+        case "read_feed":
+            return await read_feed(clients[0], command)
         case "read_pinned":
             return await read_pinned(clients[0], **options)
     return {"outcome": "ok"}

@@ -14,6 +14,7 @@ import (
 type object = map[string]any
 
 type command struct {
+	feedCommand
 	ID                     int
 	Command                string
 	Endpoints, TLS         []string
@@ -183,6 +184,8 @@ func runRequest(client *tideline.Client, c *command) {
 		if result = encodeResult(client.ReadSnapshot(ctx, transaction, options)); result["outcome"] == "committed" {
 			result["outcome"] = "snapshot"
 		}
+	case "read_feed":
+		result = readFeed(ctx, client, c)
 	case "read_pinned":
 		result = readPinned(ctx, client, string(c.Partition), string(c.Item))
 	}

@@ -163,6 +163,8 @@ public final class Main {
         if (!maxStaleness.isZero())
           options.setMaxStaleness(maxStaleness);
         return client.readSnapshot(TransactionParser.parseTransaction(command), options);
+      case "read_feed":
+        return CompletableFuture.completedFuture(FeedCommand.readFeed(client, command));
       case "read_pinned":
         return CompletableFuture.completedFuture(readPinned(command));
       case "connect":

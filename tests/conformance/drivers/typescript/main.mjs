@@ -1,6 +1,6 @@
 // The driver of the TypeScript library. ../../driver.py describes its input and output.
 import { createInterface } from "node:readline";
-import { Client, Expression, Transaction } from "tideline-client";
+import { Client, Expression, FeedError, Transaction } from "tideline-client";
 
 const OPERATOR_METHODS = {
   minimum: "min",
@@ -131,6 +131,39 @@ async function readPinned(client, filter) {
   }
 }
 
+function encodeFeedTransaction({ stamp, requestId, isPrimary, changes }) {
+  const encodeChange = ({ partition, item, value, amount, isForeign }) => [
+    encodeBytes(partition),
+    encodeBytes(item),
+    amount === undefined ? encodeValue(value) : `amount:${amount}`,
+    isForeign,
+  ];
+  return [encodeBytes(stamp), encodeBytes(requestId), isPrimary, changes.map(encodeChange)];
+}
+
+async function readFeed(client, command) {
+  const options = {
+    cursor: decodeBytes(command.cursor),
+    endCursor: decodeBytes(command.end_cursor),
+    partitionPrefix: decodeText(command.partition),
+  };
+  for (const name of ["from_oldest", "until_present", "unordered", "consumer_index", "consumer_count"]) {
+    options[convertToCamelCase(name)] = command[name];
+  }
+  const result = { outcome: "ok", transactions: [] };
+  try {
+    for await (const { transactions, cursor } of client.readFeed(options)) {
+      result.transactions.push(...transactions.map(encodeFeedTransaction));
+      result.token = encodeBytes(cursor);
+      if (result.transactions.length >= command.max_count) break;
+    }
+  } catch (error) {
+    if (!(error instanceof FeedError)) throw error;
+    return { ...result, outcome: error.kind.replace("outOfRange", "out_of_range"), message: error.message };
+  }
+  return result;
+}
+
 let client;
 
 async function runCommand(command) {
@@ -145,6 +178,8 @@ async function runCommand(command) {
       const maxStalenessMs = command.max_staleness_ms || undefined;
       return encodeResult(await client.readSnapshot(transaction, { fresh, token: decodeBytes(token), maxStalenessMs }));
     }
+    case "read_feed":
+      return readFeed(client, command);
     case "read_pinned":
       return readPinned(client, { partitionPrefix: decodeText(command.partition), item: decodeText(command.item) });
     case "connect":

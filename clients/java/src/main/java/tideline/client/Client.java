@@ -11,11 +11,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import tideline.v1.FeedBatch;
+import tideline.v1.FeedRequest;
 import tideline.v1.ReadOptions;
 
 /**
  * Batches requests on one stream, resends them with the same request id until their timeout, and moves to
- * another node when one fails. Create one per process. All methods are thread-safe, and none blocks.
+ * another node when one fails. Create one per process. All methods are thread-safe, and only readFeed blocks.
  *
  * <p>A future completes with the outcome of its request, never exceptionally. Cancelling it prevents further
  * sends, but a transaction that has been sent may still commit.
@@ -29,9 +32,12 @@ public final class Client implements AutoCloseable {
   final Dispatcher dispatcher;
   final ChannelCredentials credentials;
   final String serverName;
+  final List<String> endpoints;
+  final String clusterId;
+  final long timeoutMs;
+  final long failoverTimeoutMs;
 
   private final long creationNanos = System.nanoTime();
-  private final long timeoutMs;
   private final Executor executor;
   private boolean isTickScheduled;
 
@@ -45,6 +51,9 @@ public final class Client implements AutoCloseable {
     credentials = options.credentials;
     serverName = options.serverName;
     timeoutMs = options.timeoutMs;
+    failoverTimeoutMs = options.failoverTimeoutMs;
+    clusterId = options.clusterId;
+    this.endpoints = List.copyOf(endpoints);
     executor = options.executor;
     var endpointSet = new EndpointSet(endpoints, options, endpoint -> new NodeStream(this, endpoint));
     dispatcher = new Dispatcher(endpointSet, options.resendBudget);
@@ -93,6 +102,17 @@ public final class Client implements AutoCloseable {
     });
   }
 
+  /**
+   * Calls {@code consumer} on this thread with each batch of the change feed, at least once a second, until it returns
+   * false or the feed reaches the end that {@code request} sets. feed.proto describes both messages. After a failure,
+   * the feed continues at the last cursor.
+   *
+   * @throws FeedException if the cluster refuses the request, or serves no batch within the client's timeout
+   */
+  public void readFeed(FeedRequest request, Predicate<FeedBatch> consumer) throws InterruptedException {
+    new FeedReader(this, request, consumer).readBatches();
+  }
+
   /** Ends the unfinished requests as if they had timed out, and disconnects. */
   @Override
   public void close() {
@@ -103,6 +123,13 @@ public final class Client implements AutoCloseable {
       dispatcher.close(getTime());
       eventLoop.shutdownNow();
     });
+  }
+
+  void checkOpen() {
+    synchronized (lock) {
+      if (isClosed)
+        throw new IllegalStateException(Dispatcher.CLOSED_MESSAGE);
+    }
   }
 
   static Thread createThread(Runnable task) {

@@ -23,9 +23,10 @@ import tideline.v1.ExecuteBatch;
 /** One ExecuteStream call on a TCP connection of its own. It passes its events to the dispatcher. */
 final class NodeStream implements Connection {
   private static final MethodDescriptor<DescribeRequest, ClusterDescription> DESCRIBE = describeMethod(
-      "Describe", MethodDescriptor.MethodType.UNARY, DescribeRequest.parser(), ClusterDescription.parser());
-  private static final MethodDescriptor<ExecuteBatch, AnswerBatch> EXECUTE_STREAM = describeMethod(
-      "ExecuteStream", MethodDescriptor.MethodType.BIDI_STREAMING, ExecuteBatch.parser(), AnswerBatch.parser());
+      "Tideline/Describe", MethodDescriptor.MethodType.UNARY, DescribeRequest.parser(), ClusterDescription.parser());
+  private static final MethodDescriptor<ExecuteBatch, AnswerBatch> EXECUTE_STREAM =
+      describeMethod("Tideline/ExecuteStream", MethodDescriptor.MethodType.BIDI_STREAMING, ExecuteBatch.parser(),
+          AnswerBatch.parser());
   private static final int MAX_RESPONSE_BYTES = 32 << 20;
 
   private final Client client;
@@ -86,10 +87,10 @@ final class NodeStream implements Connection {
       channel.shutdownNow();
   }
 
-  private static <I extends Message, O extends Message> MethodDescriptor<I, O> describeMethod(
+  static <I extends Message, O extends Message> MethodDescriptor<I, O> describeMethod(
       String name, MethodDescriptor.MethodType type, Parser<I> request, Parser<O> response) {
     return MethodDescriptor.newBuilder(new MessageMarshaller<>(request), new MessageMarshaller<>(response))
-        .setFullMethodName("tideline.v1.Tideline/" + name)
+        .setFullMethodName("tideline.v1." + name)
         .setType(type)
         .build();
   }

@@ -1,0 +1,163 @@
+"""The change feed, from scripted servers and from a real cluster."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+from local_cluster import run_cluster
+from operations import make_operation
+from test_tls import make_tls_options
+
+from tideline.v1 import feed_pb2 as proto
+
+# In a script, this leaves the stream open without further batches.
+SILENCE = object()
+
+
+class ScriptedFeed:
+    """Gives the elements of `script` to successive calls, and repeats the last.
+
+    An element is a list of batches, which may end with a status code or SILENCE.
+    """
+
+    def __init__(self, *script):
+        self.script = script
+        self.requests = []
+        self.cancellation = threading.Event()
+        method = grpc.unary_stream_rpc_method_handler(
+            self._serve_stream, proto.FeedRequest.FromString, proto.FeedBatch.SerializeToString
+        )
+        service = grpc.method_handlers_generic_handler("tideline.v1.Feed", {"ReadFeed": method})
+        self.server = grpc.server(ThreadPoolExecutor(4), [service], options=[("grpc.so_reuseport", 0)])
+        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+        self.server.start()
+
+    def _serve_stream(self, request, context):
+        self.requests.append(request)
+        context.add_callback(self.cancellation.set)
+        for reply in self.script[min(len(self.requests), len(self.script)) - 1]:
+            if reply is SILENCE:
+                self.cancellation.wait()
+            elif isinstance(reply, grpc.StatusCode):
+                context.abort(reply, "scripted failure")
+            else:
+                yield reply
+
+
+@pytest.fixture
+def start_feed(client):
+    feeds = []
+
+    def start_feed(*script):
+        feeds.append(ScriptedFeed(*script))
+        return feeds[-1]
+
+    yield start_feed
+    client.close()
+    for feed in feeds:
+        feed.server.stop(None).wait()
+
+
+def make_batch(name, *changes):
+    return proto.FeedBatch(transactions=[dict(stamp=name, request_id=name, changes=changes)], cursor=name)
+
+
+def make_redirect(*feeds):
+    return [proto.FeedBatch(server_addresses=[feed.address for feed in feeds])]
+
+
+def test_options_and_changes_pass_unchanged(client, start_feed):
+    effects = [
+        (dict(bytes_value=b""), "bytes:"),
+        (dict(bytes_value=b"\xff" * (33 << 20)), "bytes:" + "ff" * (33 << 20)),
+        (dict(integer_value=0), "integer:0"),
+        (dict(integer_value=-(2**63)), f"integer:{-(2**63)}"),
+        (dict(amount=0), "amount:0"),
+        (dict(amount=2**63 - 1), f"amount:{2**63 - 1}"),
+        (dict(is_deleted=True), "absent"),
+    ]
+    batch = make_batch(b"\xfe", *(dict(partition=b"\xff", **effect) for effect, _ in effects))
+    batch.transactions.add(stamp=b"2", is_primary=True).changes.add(item=b"i", amount=-1, is_foreign=True)
+    archiver = start_feed([batch, proto.FeedBatch(cursor=b"end")])
+    client.connect(start_feed(make_redirect(archiver)), cluster_id="payments")
+    options = dict(cursor=b"\x80", from_oldest=True, end_cursor=b"end", until_present=True, unordered=True)
+    options |= dict(consumer_index=2, consumer_count=3)
+    result = client.read_feed(partition=b"\xff", **options)
+    assert (result.outcome, result.token) == ("ok", b"end")
+    is_equal = result.transactions == [
+        (b"\xfe", b"\xfe", False, [(b"\xff", b"", text, False) for _, text in effects]),
+        (b"2", b"", True, [(b"", b"i", "amount:-1", True)]),
+    ]
+    assert is_equal, str(result.transactions)[-1000:]
+    assert archiver.requests == [
+        proto.FeedRequest(partition_prefix=b"\xff", cluster_id="payments", **options)
+    ]
+
+
+@pytest.mark.parametrize(
+    "failure", [grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.RESOURCE_EXHAUSTED, SILENCE]
+)
+def test_continues_at_the_last_cursor_on_another_archiver(client, start_feed, failure):
+    first = start_feed([make_batch(b"1"), failure])
+    second = start_feed([make_batch(b"2")])
+    node = start_feed([grpc.StatusCode.UNAVAILABLE], make_redirect(first, second))
+    client.connect(start_feed([grpc.StatusCode.UNAVAILABLE]), node, failover_timeout_ms=4000)
+    result = client.read_feed()
+    # A library may drop a batch that the failure has overtaken, and then asks for it again.
+    expected_stamps = {b"": [b"2"], b"1": [b"1", b"2"]}[second.requests[0].cursor]
+    assert (result.outcome, [transaction[0] for transaction in result.transactions]) == (
+        "ok",
+        expected_stamps,
+    )
+    assert failure is not SILENCE or len(expected_stamps) == 2
+
+
+@pytest.mark.parametrize(
+    "code, expected_outcome",
+    [
+        (grpc.StatusCode.OUT_OF_RANGE, "out_of_range"),
+        (grpc.StatusCode.INVALID_ARGUMENT, "refused"),
+        (grpc.StatusCode.PERMISSION_DENIED, "refused"),
+        (grpc.StatusCode.UNAUTHENTICATED, "refused"),
+    ],
+)
+def test_permanent_errors_are_not_retried(client, start_feed, code, expected_outcome):
+    archiver = start_feed([code])
+    client.connect(start_feed(make_redirect(archiver, archiver)))
+    result = client.read_feed()
+    assert (result.outcome, len(archiver.requests)) == (expected_outcome, 1)
+    assert "scripted failure" in result.message
+
+
+def test_times_out_with_the_last_failure(client, start_feed):
+    client.connect(start_feed(make_redirect(start_feed([grpc.StatusCode.UNAVAILABLE]))), timeout_ms=300)
+    result = client.read_feed()
+    assert result.outcome == "unavailable" and "scripted failure" in result.message
+
+
+def test_a_consumer_that_stops_ends_its_stream(client, start_feed):
+    archiver = start_feed([make_batch(b"1"), make_batch(b"2"), SILENCE])
+    client.connect(archiver)
+    result = client.read_feed(max_count=1)
+    assert (result.outcome, result.token) == ("ok", b"1")
+    assert archiver.cancellation.wait(120)
+
+
+def test_reads_a_real_cluster_with_tls(client, tmp_path):
+    options = ["--tls", "--round-trip-scale", "0.2", "--archive", tmp_path / "archive"]
+    with run_cluster(tmp_path, *options) as cluster:
+        client.connect(*cluster.endpoints, tls=make_tls_options(cluster))
+        token = client.commit(make_operation("put", "tokyo/a", "balance", 5)).token
+        transfer = [
+            make_operation("add", "tokyo/a", "balance", -2),
+            make_operation("add", "oregon/b", "balance", 2),
+        ]
+        stamp = client.commit(*transfer, request_id="rent").stamp
+        result = client.read_feed(cursor=token, until_present=True)
+        changes = [(b"oregon/b", b"balance", "amount:2", False), (b"tokyo/a", b"balance", "amount:-2", False)]
+        assert result.transactions == [(stamp, b"rent", True, changes)]
+        later_result = client.read_feed(cursor=result.token, until_present=True)
+        assert (later_result.outcome, later_result.transactions) == ("ok", [])
+        assert client.read_feed(cursor=b"malformed").outcome == "refused"
+        client.close()
