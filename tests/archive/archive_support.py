@@ -2,10 +2,11 @@
 
 import json
 import shutil
+import socket
 import subprocess
 import time
 import tomllib
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import datetime, timedelta, timezone
 
 from local_cluster import BUILD_DIRECTORY, LocalCluster
@@ -30,6 +31,12 @@ def wait_until(condition, timeout=120):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.1)
+
+
+def find_free_ports(count):
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [listener.getsockname()[1] for listener in sockets]
 
 
 def read_status(url, *options):

@@ -5,10 +5,12 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
 from archive_support import CLUSTER_OPTIONS, PROGRAM, connect_client, run_cluster, run_process, wait_until
+from documentation import BLOCKS
 
 from tideline import Transaction
 
@@ -171,6 +173,13 @@ def test_prints_each_kind_of_write_with_its_request_id(cluster, tmp_path):
     assert apply_transactions(start_rows, transactions) == export_rows(cluster, tmp_path / "cursor")[1]
     later = read_feed(cluster, "--from", transactions[0]["time"], "--until", transactions[1]["time"])
     assert list_transactions(later) == transactions[1:2]
+
+
+def test_python_example_of_the_manual(cluster):
+    output = subprocess.check_output(
+        [sys.executable, "-B", "-c", BLOCKS["follow.py"], *cluster.endpoints], text=True
+    )
+    assert output == BLOCKS["follow.py-output"]
 
 
 def test_a_cursor_file_resumes_after_a_stop(cluster, tmp_path):
