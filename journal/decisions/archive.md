@@ -41,6 +41,7 @@ A replica that is cut off answers "no new epochs" for ever, so a reader that get
 - **A completed backup leaves a marker.** Without it, losing the last log object of one shard made a restore fall back to the previous backup in silence.
   A continuous archive has no such marker, so a restore prints its instant.
 - **Archivers take flags, not a table in the cluster file.** No node needs to know them yet.
+- **The S3 test runs Ceph's gateway.** It first used SeaweedFS, which Debian does not package, and was skipped wherever that was missing. Ceph takes about 20 s to start, but apt installs it.
 
 ## What was wrong at first
 
@@ -80,7 +81,7 @@ killed, it was at most 20.2 s old.
 ## Not done
 
 - An archiver needs the archive to start. One that is restarted during an outage spools nothing until that ends, and relies on the others.
-- S3 was tested only against SeaweedFS 4.18, with path-style addresses. Credentials are never renewed.
+- S3 was tested only against SeaweedFS 4.18 and Ceph 16, with path-style addresses. Credentials are never renewed.
 - The shard map is fixed in the object `cluster`, and readers take a shard's nodes from the cluster file. Splits and moves will have to change both.
 - A reader stays with a replica that lags but still advances. Only the other sites' archivers then keep the archive recent.
 - Archivers have no metrics; `archive status --max-age` serves alerts.

@@ -1,87 +1,97 @@
-"""Runs SeaweedFS as an S3 server on loopback."""
+"""Runs Ceph's S3 gateway on loopback, with a monitor and one storage daemon, which uses memory."""
 
-import json
-import shutil
 import socket
 import subprocess
+import uuid
 from contextlib import ExitStack
 
-from archive_support import wait_until
-from local_cluster import BUILD_DIRECTORY
+from archive_support import find_free_ports, run_process, wait_until
 
 ACCESS_KEY = "test-access-key"
 SECRET_KEY = "test/secret+key"
-PORT_FLAGS = [
-    f"{service}.port{suffix}" for service in ("master", "volume", "filer", "s3") for suffix in ("", ".grpc")
-]
+CONFIG = """
+[global]
+fsid = {cluster_id}
+mon host = [v2:127.0.0.1:{monitor_port}]
+public addr = 127.0.0.1
+cluster addr = 127.0.0.1
+ms bind msgr1 = false
+ms mon client mode = crc
+auth cluster required = none
+auth service required = none
+auth client required = none
+run dir = {directory}
+crash dir = {directory}
+admin socket =
+log file = {directory}/$name.log
+mon cluster log file = {directory}/cluster.log
+mon data = {directory}/monitor
+mon data avail crit = 0
+osd data = {directory}/storage
+osd objectstore = memstore
+osd check max object name len on startup = false
+osd crush chooseleaf type = 0
+osd pool default size = 1
+osd pool default pg num = 1
+rgw data = {directory}
+rgw frontends = beast endpoint=127.0.0.1:{gateway_port}
+"""
 
 
-def install_program():
-    """Return the path of `weed`, or None if it is absent and micromamba is not there to install it."""
-    prefix = BUILD_DIRECTORY / "seaweedfs"
-    program = shutil.which("weed") or shutil.which(prefix / "bin/weed")
-    if program or not shutil.which("micromamba"):
-        return program
-    subprocess.run(
-        ["micromamba", "create", "-qy", "-p", prefix, "-c", "conda-forge", "seaweedfs=4.18"], check=True
-    )
-    return prefix / "bin/weed"
+class S3Server(ExitStack):
+    """Leaving the context kills its processes."""
 
-
-def find_free_ports(count):
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in sockets]
-
-
-class S3Server:
-    def __init__(self, program, directory):
-        self.program = program
+    def __init__(self, directory):
+        super().__init__()
         self.directory = directory
-        self.ports = dict(zip(PORT_FLAGS, find_free_ports(len(PORT_FLAGS))))
-        self.endpoint = f"http://127.0.0.1:{self.ports['s3.port']}"
-        credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
-        identity = {"name": "test", "credentials": credentials, "actions": ["Read", "Write", "List"]}
-        (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        self.cluster_id = uuid.uuid4()
+        self.monitor_port, self.gateway_port = find_free_ports(2)
+        self.endpoint = f"http://127.0.0.1:{self.gateway_port}"
+        (directory / "ceph.conf").write_text(CONFIG.format_map(vars(self)))
+
+    def run_program(self, *arguments):
+        subprocess.run([*arguments, "--conf", self.directory / "ceph.conf"], check=True, timeout=300)
+
+    def start_daemon(self, *arguments):
+        return self.enter_context(
+            run_process(*arguments, "--foreground", "--conf", self.directory / "ceph.conf")
+        )
+
+    def start_storage(self):
+        monitor_options = ["--id=a", f"--public-addrv=[v2:127.0.0.1:{self.monitor_port}]"]
+        self.run_program("ceph-mon", "--mkfs", *monitor_options)
+        self.start_daemon("ceph-mon", "--id=a")
+        storage_id = str(uuid.uuid4())
+        (self.directory / "storage").mkdir()
+        self.run_program("ceph", "osd", "new", storage_id)
+        self.run_program("ceph-osd", "--id=0", "--mkfs", "--osd-uuid", storage_id)
+        self.start_daemon("ceph-osd", "--id=0")
+        credentials = ["--access-key", ACCESS_KEY, "--secret-key", SECRET_KEY]
+        self.run_program("radosgw-admin", "user", "create", "--uid=test", "--display-name=test", *credentials)
 
     def start_server(self):
-        flags = [
-            *(
-                "-ip=127.0.0.1",
-                "-ip.bind=127.0.0.1",
-                "-master.telemetry=false",
-                "-dir=.",
-                "-s3",
-                "-s3.config=s3.json",
-            ),
-            *(
-                "-s3.port.iceberg=0",
-                "-s3.iam=false",
-                "-s3.localSocket=s3.sock",
-                "-filer.localSocket=filer.sock",
-            ),
-            *("-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=0"),
-            "-master.electionTimeout=1s",
-            *(f"-{flag}={port}" for flag, port in self.ports.items()),
-        ]
-        with open(self.directory / "log", "a") as log:
-            self.process = subprocess.Popen(
-                [self.program, "server", *flags], cwd=self.directory, stdout=log, stderr=log
-            )
-        wait_until(self.is_listening)
+        self.gateway = self.start_daemon("radosgw")
+        wait_until(self.is_listening, timeout=300)
 
     def is_listening(self):
-        assert self.process.poll() is None, (self.directory / "log").read_text()
+        assert self.gateway.poll() is None, (self.directory / "client.admin.log").read_text()
         with socket.socket() as connection:
-            return connection.connect_ex(("127.0.0.1", self.ports["s3.port"])) == 0
+            return connection.connect_ex(("127.0.0.1", self.gateway_port)) == 0
 
     def create_bucket(self, name):
-        master = f"-master=127.0.0.1:{self.ports['master.port']}.{self.ports['master.port.grpc']}"
-        command = f"s3.bucket.create -name {name}\n"
+        options = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY}:{SECRET_KEY}"]
+        options += [
+            "--header",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "--noproxy",
+            "*",
+            "--request",
+            "PUT",
+        ]
         subprocess.run(
-            [self.program, "shell", master], input=command, text=True, cwd=self.directory, check=True
+            ["curl", "--silent", "--fail-with-body", *options, f"{self.endpoint}/{name}"], check=True
         )
 
     def kill_server(self):
-        self.process.kill()
-        self.process.wait()
+        self.gateway.kill()
+        self.gateway.wait()

@@ -18,21 +18,16 @@ from archive_support import (
     wait_until,
 )
 from local_cluster import BUILD_DIRECTORY
-from s3_server import ACCESS_KEY, SECRET_KEY, S3Server, install_program
+from s3_server import ACCESS_KEY, SECRET_KEY, S3Server
 
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
-    program = install_program()
-    if program is None:
-        pytest.skip("needs SeaweedFS: put `weed` or `micromamba` on PATH")
-    server = S3Server(program, tmp_path_factory.mktemp("s3"))
-    try:
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        server.start_storage()
         server.start_server()
         server.create_bucket("backups")
         yield server
-    finally:
-        server.kill_server()
 
 
 @pytest.fixture(autouse=True)
