@@ -1,0 +1,202 @@
+#!/usr/bin/env python3
+"""Measures continuous backup, the change feed, restore and import on local clusters.
+
+Each case starts its own cluster, and prints its figures. docs/performance/results.md has the targets.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from datetime import datetime
+from pathlib import Path
+from typing import IO
+
+WARM_UP_SECONDS = 10
+SAMPLE_INTERVAL_SECONDS = 0.5
+READ_BYTES = 1 << 16
+TIME_PATTERN = re.compile(rb'\{"stamp":"([0-9a-f]{16})')
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+class FeedMeter:
+    """Counts the transactions that `tideline feed` prints, and samples the time since their stamps."""
+
+    def __init__(self, output: IO[bytes]) -> None:
+        self.delays: list[float] = []
+        self.transaction_count = 0
+        self.thread = threading.Thread(target=self._read_output, args=[output], daemon=True)
+        self.thread.start()
+
+    def _read_output(self, output: IO[bytes]) -> None:
+        while chunk := os.read(output.fileno(), READ_BYTES):
+            self.transaction_count += chunk.count(b"]}\n")
+            if match := TIME_PATTERN.search(chunk, len(chunk) // 2):
+                self.delays.append(time.time() - int(match[1], 16) / 1e6)
+
+
+class Benchmark:
+    def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
+        self.arguments = arguments
+        self.directory = directory
+        self.archive = directory / "archive"
+        self.run_start = datetime.now().astimezone()
+
+    def run_tideline(self, *arguments: str | Path) -> str:
+        command = [self.arguments.program, *arguments]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def time_tideline(self, *arguments: str | Path) -> float:
+        start_time = time.monotonic()
+        self.run_tideline(*arguments)
+        return time.monotonic() - start_time
+
+    @contextlib.contextmanager
+    def start_tideline(self, *arguments: str | Path) -> Iterator[subprocess.Popen[bytes]]:
+        with subprocess.Popen([self.arguments.program, *arguments], stdout=subprocess.PIPE) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    @contextlib.contextmanager
+    def run_cluster(self, name: str, *options: str | Path) -> Iterator[Path]:
+        cluster = self.directory / name
+        try:
+            self.run_tideline("cluster", "up", "--dir", cluster, *options)
+            yield cluster
+        finally:
+            self.run_tideline("cluster", "down", "--force", "--dir", cluster)
+
+    def run_payments(self, cluster: Path, observe_run: Callable[[float], None]) -> None:
+        """`observe_run` is called at the start of the warm-up, with the monotonic time of its end."""
+        options = [f"--{name}={getattr(self.arguments, name)}" for name in ("rate", "accounts", "duration")]
+        options += [f"--warm-up={WARM_UP_SECONDS}", f"--json={self.directory}/result.json"]
+        options += [f"--fault={self.arguments.fault}"] if self.arguments.fault else []
+        with self.start_tideline("bench", "payments", "--dir", cluster, *options) as bench:
+            assert bench.stdout is not None
+            if any(line.startswith(b"Running") for line in bench.stdout):
+                self.run_start = datetime.now().astimezone()
+                observe_run(time.monotonic() + WARM_UP_SECONDS + 1.5)
+            bench.communicate()
+            if bench.returncode != 0:
+                raise SystemExit("`tideline bench` has failed")
+        result = json.loads((self.directory / "result.json").read_text())
+        excess = " ".join(f"{name} {float(result['excess_ms'][name]):.1f}" for name in ("p50", "p99", "p999"))
+        cpu = result["cpu_us_per_transaction"]["servers"]
+        print(f"  {result['confirmed_per_second']:.0f}/s; excess in ms: {excess}; node CPU {cpu:.1f} us")
+
+    def read_restorable_age(self) -> float:
+        intervals = json.loads(self.run_tideline("archive", "status", self.archive, "--json"))["restorable"]
+        return time.time() - datetime.fromisoformat(intervals[-1]["last"]).timestamp()
+
+    def observe_archivers(self, cluster: Path, start_time: float, feed_options: list[str] | None) -> None:
+        process_ids = [int(path.read_text()) for path in cluster.rglob("archiver-*.pid")]
+        with contextlib.ExitStack() as stack:
+            if feed_options is not None:
+                feed = stack.enter_context(self.start_tideline("feed", "--dir", cluster, *feed_options))
+                assert feed.stdout is not None
+                meter = FeedMeter(feed.stdout)
+                stack.callback(meter.thread.join)
+                stack.callback(feed.kill)
+            time.sleep(start_time - time.monotonic())
+            cpu_seconds = -sum(map(read_cpu_seconds, process_ids))
+            if feed_options is not None:
+                meter.delays, meter.transaction_count, feed_seconds = [], 0, -read_cpu_seconds(feed.pid)
+            ages = []
+            while (elapsed := time.monotonic() - start_time) < self.arguments.duration - 1:
+                ages.append(self.read_restorable_age())
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+            cpu_seconds += sum(map(read_cpu_seconds, process_ids))
+            print(f"  archivers: {cpu_seconds / elapsed:.2f} cores; restorable age at most {max(ages):.1f} s")
+            if feed_options is not None:
+                quantiles = statistics.quantiles(meter.delays, n=100)
+                feed_seconds += read_cpu_seconds(feed.pid)
+                print(
+                    f"  feed: {meter.transaction_count / elapsed:.0f}/s; delay p50 {quantiles[49]:.3f} s, "
+                    f"p99 {quantiles[98]:.3f} s; consumer {feed_seconds / elapsed:.2f} cores"
+                )
+
+    def run_plain(self) -> None:
+        with self.run_cluster("source") as cluster:
+            self.run_payments(cluster, lambda start_time: None)
+
+    @contextlib.contextmanager
+    def run_archived(self, feed_options: list[str] | None) -> Iterator[Path]:
+        with self.run_cluster("source", "--archive", self.archive) as cluster:
+            self.run_payments(
+                cluster, lambda start_time: self.observe_archivers(cluster, start_time, feed_options)
+            )
+            yield cluster
+
+    def run_backup(self) -> None:
+        """The archive has an empty base, so the restore replays the load of the accounts too."""
+        with self.run_archived(None):
+            pass
+        seconds = self.time_tideline("restore", "--from", self.archive, "--dir", self.directory / "restored")
+        print(f"  restore from the log: {seconds:.1f} s")
+
+    def run_ordered(self) -> None:
+        with self.run_archived([]) as cluster:
+            start = self.run_start.isoformat()
+            start_time = time.monotonic()
+            with self.start_tideline("feed", "--dir", cluster, "--from", start, "--until=now") as feed:
+                assert feed.stdout is not None
+                meter = FeedMeter(feed.stdout)
+                meter.thread.join()
+            print(f"  catching up: {meter.transaction_count / (time.monotonic() - start_time):.0f}/s")
+
+    def run_unordered(self) -> None:
+        with self.run_archived(["--unordered"]) as cluster:
+            backup_seconds = self.time_tideline("backup", "--dir", cluster, "--to", self.directory / "backup")
+        seconds = self.time_tideline(
+            "restore", "--from", self.directory / "backup", "--dir", self.directory / "restored"
+        )
+        print(f"  backup: {backup_seconds:.1f} s; restore from it: {seconds:.1f} s")
+
+    def run_import(self) -> None:
+        """It loads a quarter of the accounts, each with two rows."""
+        sites = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
+        account_count = self.arguments.accounts // 4
+        with open(self.directory / "rows.jsonl", "w") as file:
+            file.write('{"format":"tideline-export","version":1,"partition_prefix":""}\n')
+            for number in range(account_count):
+                start = f'{{"partition":"{sites[number % 5]}/{number * 7919 % 10**9}","item":'
+                file.write(
+                    f'{start}"balance","integer":"{number}"}}\n{start}"name","bytes":"user {number}"}}\n'
+                )
+            file.write(f'{{"row_count":{2 * account_count}}}\n')
+        with self.run_cluster("target") as cluster:
+            seconds = self.time_tideline("import", self.directory / "rows.jsonl", "--dir", cluster)
+        print(f"  {2 * account_count} rows in {seconds:.1f} s: {2 * account_count / seconds:.0f} rows/s")
+
+
+def main() -> None:
+    cases = ["plain", "backup", "ordered", "unordered", "import"]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=cases)
+    parser.add_argument("--program", default="build/tideline")
+    parser.add_argument("--rate", type=int, default=250_000)
+    parser.add_argument("--accounts", type=int, default=40_000_000)
+    parser.add_argument("--duration", type=int, default=20, help="measured seconds")
+    parser.add_argument("--fault", help="a fault of `tideline bench`, such as site-loss")
+    arguments = parser.parse_args()
+    for case in arguments.cases:
+        print(case, flush=True)
+        with tempfile.TemporaryDirectory() as directory:
+            getattr(Benchmark(arguments, Path(directory)), f"run_{case}")()
+
+
+if __name__ == "__main__":
+    main()
