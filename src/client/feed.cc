@@ -137,8 +137,7 @@ std::chrono::sys_time<std::chrono::microseconds> FeedTransaction::get_time() con
 void Client::read_feed(const FeedOptions& options,
                        const std::function<bool(const FeedBatch&)>& consume) const {
   dispatcher_->check_may_block("Client::read_feed");
-  ChannelSettings settings = make_channel_settings(options_.tls);
-  settings.arguments.SetMaxReceiveMessageSize(-1);
+  const ChannelSettings settings = make_channel_settings(options_.tls, /*max_response_bytes=*/-1);
   v1::FeedRequest request = make_request(options, options_.cluster_id);
   v1::FeedBatch message;
   BatchConverter converter;

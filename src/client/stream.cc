@@ -39,9 +39,9 @@ std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const Ch
 
 }  // namespace
 
-ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls) {
+ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls, int max_response_bytes) {
   ChannelSettings settings{grpc::InsecureChannelCredentials()};
-  settings.arguments.SetMaxReceiveMessageSize(32 << 20);
+  settings.arguments.SetMaxReceiveMessageSize(max_response_bytes);
   add_socket_options(settings.arguments);
   // Each stream connects anew, without the reconnection backoff of an earlier one.
   settings.arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);

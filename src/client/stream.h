@@ -22,7 +22,8 @@ struct ChannelSettings {
 };
 
 // Throws std::invalid_argument if a TLS file cannot be read.
-ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls);
+ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls,
+                                      int max_response_bytes = 32 << 20);
 
 class Stream {
  public:
