@@ -24,11 +24,6 @@ RowKey make_row_key(const PieceOperation& operation) {
   return {RowKind::kItem, operation.partition, operation.item, operation.partition_name.stored_hash};
 }
 
-// Inlining specializes the encoder for the kind of each call's effect.
-[[gnu::always_inline, gnu::flatten]] inline void append_effect(EffectWriter& effects, const Effect& effect) {
-  effects.append_effect(effect);
-}
-
 }  // namespace
 
 bool KeylessEvaluator::is_eligible(const PieceContent& content, const LockPlan& lock_plan) const {
@@ -52,17 +47,19 @@ bool KeylessEvaluator::is_eligible(const PieceContent& content, const LockPlan& 
           overlay_.is_request_absent_in_store(partition.name, partition.stored_hash, content.request_id.id));
 }
 
-bool KeylessEvaluator::run_operations(const PieceContent& content, bool takes_locks, EffectWriter& effects,
-                                      std::string& results, Evaluation& evaluation) {
+// Inlining specializes the encoder for the kind of each effect.
+[[gnu::flatten]] bool KeylessEvaluator::run_operations(const PieceContent& content, bool takes_locks,
+                                                       EffectWriter& effects, std::string& results,
+                                                       Evaluation& evaluation) {
   const PartitionName& partition_name = content.operations.front().partition_name;
   const std::string_view partition = partition_name.name;
   for (const PieceOperation& operation : content.operations) {
     if (operation.kind == OperationKind::kStampedPut) {
-      append_effect(effects, {.kind = EffectKind::kStampedPut,
-                              .partition = partition,
-                              .item = operation.item,
-                              .value = operation.value,
-                              .operation_index = operation.index});
+      effects.append_effect({.kind = EffectKind::kStampedPut,
+                             .partition = partition,
+                             .item = operation.item,
+                             .value = operation.value,
+                             .operation_index = operation.index});
     } else if (takes_locks && operation.item.size() >= kStampSuffixBytes) {
       effects.append_effect({EffectKind::kReadPrefix, partition, get_stamp_prefix(operation.item)});
     }
@@ -91,12 +88,12 @@ bool KeylessEvaluator::run_add(const PieceOperation& add, bool takes_locks, Effe
   const Interval allowed_values = Interval().intersect_interval(get_allowed_values(add, 0));
   if (!allowed_values.contains_interval({value->integer, value->integer})) return false;
   delta_results.push_back(value->integer + add.amount);
-  append_effect(effects, make_add_effect(add.partition_name.name, add.item, add.amount,
-                                         takes_locks ? allowed_values : Interval()));
+  effects.append_effect(make_add_effect(add.partition_name.name, add.item, add.amount,
+                                        takes_locks ? allowed_values : Interval()));
   return true;
 }
 
-bool KeylessEvaluator::run_read(const PieceOperation& read, std::string& results) {
+[[gnu::noinline]] bool KeylessEvaluator::run_read(const PieceOperation& read, std::string& results) {
   const std::optional<Value> value = reader_.read_cached(make_row_key(read));
   if (!value.has_value() || value->bytes.size() > kMaxKeylessValueBytes) return false;
   if (read.kind != OperationKind::kGet) return read.accepts_value(*value);

@@ -29,8 +29,13 @@ KeySpace get_key_space(RowKind kind) {
   return kind == RowKind::kRequest ? KeySpace::kRequest : KeySpace::kItem;
 }
 
+bool is_long_item(KeySpace space, std::string_view item) {
+  return space == KeySpace::kItem && item.size() >= kStampSuffixBytes;
+}
+
 bool has_request_key(const Partition& partition, std::string_view request_id) {
-  return partition.request_key_count > 0 && partition.keys.count({KeySpace::kRequest, request_id}) > 0;
+  return partition.request_key_count > 0 &&
+         partition.keys.find({KeySpace::kRequest, request_id}) != partition.keys.end();
 }
 
 RowKind get_row_kind(KeySpace space) {
@@ -89,7 +94,8 @@ void Overlay::defer_keys(DeferredKeys& keys, const ExclusivePartitionAccess& exc
 void Overlay::add_write(const RowKey& key, Write& write) {
   Partition& partition = find_or_create_partition(key.partition, key.partition_hash);
   if (key.kind == RowKind::kStampedItem &&
-      partition.keys.find({KeySpace::kItem, key.item}) == partition.keys.end()) {
+      (partition.long_item_count == 0 ||
+       partition.keys.find({KeySpace::kItem, key.item}) == partition.keys.end())) {
     const std::string_view prefix = get_stamp_prefix(key.item);
     copy_bytes(write.stamp_suffix.data(), key.item.substr(prefix.size()));
     write.is_unindexed = true;
@@ -110,9 +116,7 @@ void Overlay::add_write_lazily(const RowKey& key, Write& write) {
   }
   write.is_unindexed = write.is_unindexed_request = true;
   std::construct_at(&write.request_id, key.item);
-  write.key = partition.unindexed_requests_key != nullptr
-                  ? KeyRef(*partition.unindexed_requests_key)
-                  : find_or_create_key(partition, KeySpace::kUnindexedRequests, {});
+  write.key = find_or_create_key(partition, KeySpace::kUnindexedRequests, {});
   unindexed_requests_.insert_object(write.request_hash, &write);
   object_bytes_ += sizeof(Write);
 }
@@ -139,7 +143,7 @@ void Overlay::remove_unindexed_request(Write& write) {
 
 void Overlay::index_request_row(Key& key) {
   const Partition& partition = *key.partition;
-  if (partition.unindexed_requests_key == nullptr) return;
+  if (unindexed_requests_.get_size() == 0) return;
   Write* write =
       find_unindexed_request(partition, key.get_item(), hash_request(partition.table_hash, key.get_item()));
   if (write == nullptr) return;
@@ -182,14 +186,16 @@ void Overlay::index_stamped_rows(Key& prefix_key) {
 }
 
 KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::string_view item) {
-  if (space == KeySpace::kItem && item.size() >= kStampSuffixBytes) {
+  if (is_long_item(space, item)) {
     const auto prefix_key = partition.keys.find({KeySpace::kPrefix, get_stamp_prefix(item)});
     if (prefix_key != partition.keys.end()) index_stamped_rows(*prefix_key);
   }
+  Key*& recent_key = partition.get_recent_key(space);
+  if (recent_key != nullptr && are_equal_bytes(recent_key->get_item(), item)) return KeyRef(*recent_key);
   Partition::KeySet::insert_commit_data insert_position;
   const auto [existing, is_new] =
       partition.keys.insert_check(Partition::KeyName{space, item}, insert_position);
-  if (!is_new) return KeyRef(*existing);
+  if (!is_new) return KeyRef(*(recent_key = &*existing));
   // The key's references own it.
   auto* key = new Key;
   key->partition = &partition;
@@ -199,7 +205,8 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
   partition.keys.insert_commit(*key, insert_position);
   if (space == KeySpace::kRanges) partition.range_key = key;
   if (space == KeySpace::kShadowRequest) partition.overlay->has_created_shadow_key_ = true;
-  if (space == KeySpace::kUnindexedRequests) partition.unindexed_requests_key = key;
+  partition.long_item_count += is_long_item(space, item) ? 1 : 0;
+  recent_key = key;
   KeyRef reference(*key);
   if (space == KeySpace::kRequest) {
     ++partition.request_key_count;
@@ -214,7 +221,8 @@ void Overlay::erase_key(Key& key) {
   if (key.is_charged) overlay.budget_.remove_bytes(key.stored_byte_count);
   overlay.object_bytes_ -= estimate_object_bytes(key) + (key.locks != nullptr ? kLockBytes : 0);
   if (partition.range_key == &key) partition.range_key = nullptr;
-  if (partition.unindexed_requests_key == &key) partition.unindexed_requests_key = nullptr;
+  if (Key*& recent_key = partition.get_recent_key(key.space); recent_key == &key) recent_key = nullptr;
+  partition.long_item_count -= is_long_item(key.space, key.get_item()) ? 1 : 0;
   partition.request_key_count -= key.space == KeySpace::kRequest ? 1 : 0;
   partition.keys.erase_and_dispose(partition.keys.iterator_to(key), std::default_delete<Key>());
   if (!partition.keys.empty()) return;

@@ -39,6 +39,7 @@ enum class KeySpace : uint8_t {
   // Holds no value and is never locked: it keeps the partition of unindexed request rows in the overlay.
   kUnindexedRequests,
 };
+constexpr size_t kKeySpaceCount = static_cast<size_t>(KeySpace::kUnindexedRequests) + 1;
 
 // Returns the item of the stamped puts that could create `item`, which has at least kStampSuffixBytes.
 inline std::string_view get_stamp_prefix(std::string_view item) {
@@ -141,6 +142,7 @@ struct Partition final : Recycled<Partition> {
                                        boost::intrusive::constant_time_size<false>>;
 
   std::string_view get_name() const { return name.get_view(); }
+  Key*& get_recent_key(KeySpace space) { return recent_keys[static_cast<size_t>(space)]; }
 
   Overlay* overlay = nullptr;
   uint64_t stored_hash = 0;
@@ -149,10 +151,13 @@ struct Partition final : Recycled<Partition> {
   KeySet keys;
   // The key in KeySpace::kRanges, if it exists.
   Key* range_key = nullptr;
-  // The key in KeySpace::kUnindexedRequests, if it exists.
-  Key* unindexed_requests_key = nullptr;
+  // For each KeySpace, the key that was used last, or null. The transactions of a hot partition repeat their
+  // keys.
+  std::array<Key*, kKeySpaceCount> recent_keys{};
   // The number of keys in KeySpace::kRequest.
   uint32_t request_key_count = 0;
+  // The number of keys in KeySpace::kItem that a stamped put could create.
+  uint32_t long_item_count = 0;
 };
 
 // Locks or writes in a partition that nothing else uses. They have no keys until something does.

@@ -6,7 +6,7 @@
 
 namespace tideline {
 
-RowPlan merge_planned_rows(const ShardRequestId& request, RowPlan operation_rows) {
+RowPlan merge_planned_rows(const ShardRequestId& request, RowPlan& operation_rows) {
   RowPlan rows;
   const auto add_row = [&](const PlannedRow& row) {
     if (!row.partition.empty() && (rows.empty() || rows.back().partition != row.partition))
@@ -15,7 +15,7 @@ RowPlan merge_planned_rows(const ShardRequestId& request, RowPlan operation_rows
   if (!is_planted(PlantedBug::ignore_id_partition)) add_row({request.id_partition, RowRole::kIdPartition});
   add_row({request.first_partition, RowRole::kFirstPartition});
   if (is_planted(PlantedBug::ignore_written_partitions)) return rows;
-  std::ranges::sort(operation_rows);
+  if (operation_rows.size() > 1) std::ranges::sort(operation_rows);
   for (const PlannedRow& row : operation_rows) {
     if (row.role != RowRole::kReadPartition || !is_planted(PlantedBug::ignore_read_partitions)) add_row(row);
   }

@@ -9,6 +9,7 @@
 
 #include <optional>
 
+#include "base/byte_comparison.h"
 #include "model/transaction.h"
 #include "protocol/request_id/stored_row.h"
 
@@ -81,8 +82,9 @@ struct PlannedRow {
 };
 using RowPlan = absl::InlinedVector<PlannedRow, 4>;
 
-// `operation_rows` has the partitions that `request` does not name, in any order and with repetitions.
-RowPlan merge_planned_rows(const ShardRequestId& request, RowPlan operation_rows);
+// `operation_rows` has the partitions that `request` does not name, in any order and with repetitions. It
+// gets sorted.
+RowPlan merge_planned_rows(const ShardRequestId& request, RowPlan& operation_rows);
 
 // Returns one row for each partition that the shard checks, starting with those that compare digests.
 // `operations` is a range of the shard's Operations.
@@ -91,10 +93,14 @@ RowPlan plan_rows(const ShardRequestId& request, const auto& operations) {
   for (const Operation& operation : operations) {
     const PlannedRow row{operation.partition,
                          operation.is_write() ? RowRole::kWrittenPartition : RowRole::kReadPartition};
-    if (row.partition == request.first_partition || row.partition == request.id_partition) continue;
-    if (rows.empty() || rows.back() != row) rows.push_back(row);
+    if (are_equal_bytes(row.partition, request.first_partition) ||
+        are_equal_bytes(row.partition, request.id_partition))
+      continue;
+    if (rows.empty() || rows.back().role != row.role ||
+        !are_equal_bytes(rows.back().partition, row.partition))
+      rows.push_back(row);
   }
-  return merge_planned_rows(request, std::move(rows));
+  return merge_planned_rows(request, rows);
 }
 
 // True if this shard has the first operation's partition, and the digest of any identical earlier send.
