@@ -78,7 +78,8 @@ class ExpressionSet {
         stack.erase(first_operand, stack.end());
         stack.push_back(std::move(result));
       }
-      // The library would send a constant amount as a plain one, which can change the anchor.
+      // The library would send a constant amount as a plain one, unlike the operation that the history
+      // records.
       const bool is_constant_amount =
           expression.role == ExpressionRole::kAmount && expression.nodes.back().kind == NodeKind::kConstant;
       by_role_[static_cast<size_t>(expression.role)] = is_constant_amount ? stack.front() + 0 : stack.front();

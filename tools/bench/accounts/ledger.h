@@ -48,7 +48,7 @@ struct ExpectedRequest {
   std::string request_id;
   bool is_committed = false;
   // The accounts that may store the id, of which at least one does. In an interactive transaction, the client
-  // library and the anchor decide which.
+  // library decides which.
   std::vector<AccountId> id_accounts;
 
   TIDELINE_FIELDS(account, request_id, is_committed, id_accounts)
