@@ -33,11 +33,6 @@ bool is_long_item(KeySpace space, std::string_view item) {
   return space == KeySpace::kItem && item.size() >= kStampSuffixBytes;
 }
 
-bool has_request_key(const Partition& partition, std::string_view request_id) {
-  return partition.request_key_count > 0 &&
-         partition.keys.find({KeySpace::kRequest, request_id}) != partition.keys.end();
-}
-
 RowKind get_row_kind(KeySpace space) {
   if (space == KeySpace::kShadowRequest) return RowKind::kShadowRequest;
   return space == KeySpace::kRequest ? RowKind::kRequest : RowKind::kItem;
@@ -110,7 +105,7 @@ void Overlay::add_write_lazily(const RowKey& key, Write& write) {
   if (key.kind != RowKind::kRequest) return add_write(key, write);
   Partition& partition = find_or_create_partition(key.partition, key.partition_hash);
   write.request_hash = hash_request(partition.table_hash, key.item);
-  if (has_request_key(partition, key.item) ||
+  if (find_request_key(partition, key.item, write.request_hash) != nullptr ||
       find_unindexed_request(partition, key.item, write.request_hash) != nullptr) {
     return add_write(key, write);
   }
@@ -141,14 +136,25 @@ void Overlay::remove_unindexed_request(Write& write) {
   object_bytes_ -= sizeof(Write);
 }
 
-void Overlay::index_request_row(Key& key) {
-  const Partition& partition = *key.partition;
-  if (unindexed_requests_.get_size() == 0) return;
-  Write* write =
-      find_unindexed_request(partition, key.get_item(), hash_request(partition.table_hash, key.get_item()));
-  if (write == nullptr) return;
-  remove_unindexed_request(*write);
-  link_write(KeyRef(key), *write);
+Key* Overlay::find_request_key(const Partition& partition, std::string_view request_id,
+                               uint64_t request_hash) const {
+  if (partition.request_key_count == 0) return nullptr;
+  return request_keys_.find_object(request_hash, [&](const Key& key) {
+    return key.partition == &partition && key.get_item() == request_id;
+  });
+}
+
+KeyRef Overlay::find_or_create_request_key(Partition& partition, std::string_view request_id) {
+  const uint64_t request_hash = hash_request(partition.table_hash, request_id);
+  if (Key* key = find_request_key(partition, request_id, request_hash)) return KeyRef(*key);
+  KeyRef key(create_key(partition, KeySpace::kRequest, request_id));
+  request_keys_.insert_object(request_hash, key.get());
+  ++partition.request_key_count;
+  if (Write* write = find_unindexed_request(partition, request_id, request_hash)) {
+    remove_unindexed_request(*write);
+    link_write(KeyRef(*key), *write);
+  }
+  return key;
 }
 
 void Overlay::prefetch_request(const PartitionName& name, std::string_view request_id) const {
@@ -165,9 +171,9 @@ bool Overlay::is_request_absent_in_store(std::string_view partition, uint64_t st
 }
 
 bool Overlay::is_request_absent(const Partition& partition, std::string_view request_id) const {
-  return !has_request_key(partition, request_id) &&
-         find_unindexed_request(partition, request_id, hash_request(partition.table_hash, request_id)) ==
-             nullptr &&
+  const uint64_t request_hash = hash_request(partition.table_hash, request_id);
+  return find_request_key(partition, request_id, request_hash) == nullptr &&
+         find_unindexed_request(partition, request_id, request_hash) == nullptr &&
          is_request_absent_in_store(partition.get_name(), partition.stored_hash, request_id);
 }
 
@@ -186,6 +192,7 @@ void Overlay::index_stamped_rows(Key& prefix_key) {
 }
 
 KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::string_view item) {
+  if (space == KeySpace::kRequest) return partition.overlay->find_or_create_request_key(partition, item);
   if (is_long_item(space, item)) {
     const auto prefix_key = partition.keys.find({KeySpace::kPrefix, get_stamp_prefix(item)});
     if (prefix_key != partition.keys.end()) index_stamped_rows(*prefix_key);
@@ -196,23 +203,22 @@ KeyRef Overlay::find_or_create_key(Partition& partition, KeySpace space, std::st
   const auto [existing, is_new] =
       partition.keys.insert_check(Partition::KeyName{space, item}, insert_position);
   if (!is_new) return KeyRef(*(recent_key = &*existing));
-  // The key's references own it.
+  Key& key = partition.overlay->create_key(partition, space, item);
+  partition.keys.insert_commit(key, insert_position);
+  if (space == KeySpace::kRanges) partition.range_key = &key;
+  if (space == KeySpace::kShadowRequest) partition.overlay->has_created_shadow_key_ = true;
+  partition.long_item_count += is_long_item(space, item) ? 1 : 0;
+  recent_key = &key;
+  return KeyRef(key);
+}
+
+Key& Overlay::create_key(Partition& partition, KeySpace space, std::string_view item) {
   auto* key = new Key;
   key->partition = &partition;
   key->space = space;
   key->item.assign_bytes(item);
-  partition.overlay->object_bytes_ += estimate_object_bytes(*key);
-  partition.keys.insert_commit(*key, insert_position);
-  if (space == KeySpace::kRanges) partition.range_key = key;
-  if (space == KeySpace::kShadowRequest) partition.overlay->has_created_shadow_key_ = true;
-  partition.long_item_count += is_long_item(space, item) ? 1 : 0;
-  recent_key = key;
-  KeyRef reference(*key);
-  if (space == KeySpace::kRequest) {
-    ++partition.request_key_count;
-    partition.overlay->index_request_row(*key);
-  }
-  return reference;
+  object_bytes_ += estimate_object_bytes(*key);
+  return *key;
 }
 
 void Overlay::erase_key(Key& key) {
@@ -220,12 +226,17 @@ void Overlay::erase_key(Key& key) {
   Overlay& overlay = *partition.overlay;
   if (key.is_charged) overlay.budget_.remove_bytes(key.stored_byte_count);
   overlay.object_bytes_ -= estimate_object_bytes(key) + (key.locks != nullptr ? kLockBytes : 0);
-  if (partition.range_key == &key) partition.range_key = nullptr;
-  if (Key*& recent_key = partition.get_recent_key(key.space); recent_key == &key) recent_key = nullptr;
-  partition.long_item_count -= is_long_item(key.space, key.get_item()) ? 1 : 0;
-  partition.request_key_count -= key.space == KeySpace::kRequest ? 1 : 0;
-  partition.keys.erase_and_dispose(partition.keys.iterator_to(key), std::default_delete<Key>());
-  if (!partition.keys.empty()) return;
+  if (key.space == KeySpace::kRequest) {
+    overlay.request_keys_.extract_object(hash_request(partition.table_hash, key.get_item()), key);
+    --partition.request_key_count;
+  } else {
+    if (partition.range_key == &key) partition.range_key = nullptr;
+    if (Key*& recent_key = partition.get_recent_key(key.space); recent_key == &key) recent_key = nullptr;
+    partition.long_item_count -= is_long_item(key.space, key.get_item()) ? 1 : 0;
+    partition.keys.erase(partition.keys.iterator_to(key));
+  }
+  delete &key;
+  if (partition.has_keys()) return;
   overlay.object_bytes_ -= estimate_object_bytes(partition);
   if (overlay.last_partition_ == &partition) overlay.last_partition_ = nullptr;
   overlay.partitions_.extract_object(partition.table_hash, partition);

@@ -142,12 +142,14 @@ struct Partition final : Recycled<Partition> {
                                        boost::intrusive::constant_time_size<false>>;
 
   std::string_view get_name() const { return name.get_view(); }
+  bool has_keys() const { return !keys.empty() || request_key_count > 0; }
   Key*& get_recent_key(KeySpace space) { return recent_keys[static_cast<size_t>(space)]; }
 
   Overlay* overlay = nullptr;
   uint64_t stored_hash = 0;
   uint64_t table_hash = 0;
   SmallBytes<28> name;
+  // Without those in KeySpace::kRequest, which need no order.
   KeySet keys;
   // The key in KeySpace::kRanges, if it exists.
   Key* range_key = nullptr;
@@ -270,12 +272,14 @@ class Overlay {
     size_t guaranteed_bytes = 0;
   };
 
-  // Returns null if the row has no unindexed write.
+  // The key's references own it.
+  Key& create_key(Partition& partition, KeySpace space, std::string_view item);
+  KeyRef find_or_create_request_key(Partition& partition, std::string_view request_id);
+  // These return null if the row has no key, or no unindexed write.
+  Key* find_request_key(const Partition& partition, std::string_view request_id, uint64_t request_hash) const;
   Write* find_unindexed_request(const Partition& partition, std::string_view request_id,
                                 uint64_t request_hash) const;
   void remove_unindexed_request(Write& write);
-  // Gives the unindexed write of `key`, which is in KeySpace::kRequest, to that key.
-  void index_request_row(Key& key);
   // Makes `value` the base of `key` if `is_admitted`, and records its size in any case.
   void store_loaded_value(Key& key, const Value& value, bool is_admitted);
   // Returns the entry of deferred_keys_ with `table_hash`, after removing it, or null.
@@ -288,7 +292,8 @@ class Overlay {
   PointerTable<std::unique_ptr<Partition>> partitions_;
   // By the table hash of a partition that is not in partitions_.
   PointerTable<DeferredKeys*> deferred_keys_;
-  // A hot partition has thousands of request ids in flight. As keys, they would slow down its whole KeySet.
+  // A hot partition has thousands of request ids in flight. Each is in at most one of these tables.
+  PointerTable<Key*> request_keys_;
   PointerTable<Write*> unindexed_requests_;
   // Consecutive look-ups mostly name one partition.
   Partition* last_partition_ = nullptr;

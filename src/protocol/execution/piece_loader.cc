@@ -49,7 +49,7 @@ const Partition* PieceLoader::bind_keys(PieceContent& content) {
       return *partition;
     const bool is_first = partition == nullptr;
     partition = &overlay_.find_or_create_partition(name);
-    is_alone = is_first && partition->keys.empty();
+    is_alone = is_first && !partition->has_keys();
     return *partition;
   };
   bool has_scans = false;

@@ -18,11 +18,6 @@ constexpr size_t kFirstExtentBytes = 1024;
 constexpr size_t kSmallExtentCount = 5;
 constexpr size_t kMaxVersionBytes = sizeof(RowVersion::clock) + kMaxVarintBytes;
 
-// Like write_encoded, but it may overwrite kMaxVarintBytes for each integer.
-char* write_padded(char* output, const auto& value) {
-  return codec_internal::run_encoder(codec_internal::PaddedSink{output}, value).cursor;
-}
-
 // Chains whose hashes collide are merged.
 constexpr auto kMatchAnyChain = [](uint64_t /*reference*/) { return true; };
 
@@ -51,14 +46,14 @@ WriteBuffer::~WriteBuffer() {
   prefetch_memory(position + kPrefetchDistance + 64);
   char* const key_begin = position + sizeof(BufferedRow);
   char* const key_end = write_stored_key(key, key_begin);
-  char* const value_end = write_padded(key_end, value);
+  char* const value_end = write_encoded(key_end, value);
   char* end = value_end;
   if (tree == kRequestTree) {
     max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix({key_begin, key_end}));
   } else {
     std::memcpy(end, &version.clock, sizeof(version.clock));
     end += sizeof(version.clock);
-    if (version.delta_amount) end = write_padded(end, *version.delta_amount);
+    if (version.delta_amount) end = write_encoded(end, *version.delta_amount);
     max_clock_ = std::max(max_clock_, version.clock);
   }
   auto* row = new (position)
