@@ -157,8 +157,9 @@ void Gateway::handle_report(const Report& report) {
   if (found_send == nullptr) return;
   Send& send = *found_send;
   prefetch_object(&send);
-  if (send.is_decided) return;
   const Verdict& verdict = report.answer.verdict;
+  if (send.lacks_proofs() && verdict.outcome == Outcome::kAborted) return finish_send(send, report.answer);
+  if (send.is_decided) return;
   const bool has_large_results = verdict.results.size() > kSmallOutputBytes;
   if (report.answer.is_final && has_large_results && !result_pool_.has_capacity(send.origin)) {
     finish_send(send, make_dropped_result_answer(verdict));
@@ -182,6 +183,22 @@ void Gateway::handle_report(const Report& report) {
   send.results = verdict.results;
   if (has_large_results) result_pool_.add_bytes(send.origin, send.results.size());
   send.answer.verdict.results = send.results;
+  if (report.required_proofs.proof_count > 0) {
+    send.find_or_create_proofs().set_requirement(report.required_proofs);
+    proof_deadlines_.push_back({context_.get_attempt_deadline(send.origin), send.id});
+  }
+  watch_dependencies(send);
+}
+
+void Gateway::handle_lock_proof(const LockProof& proof) {
+  Send* send = find_send(proof.send_id);
+  if (send == nullptr) return;
+  send->find_or_create_proofs().add_proof(proof);
+  if (send->is_decided) watch_dependencies(*send);
+}
+
+void Gateway::watch_dependencies(Send& send) {
+  if (send.proofs != nullptr) send.proofs->add_positions(send.dependencies);
   context_.tracker.watch_dependencies(send);
 }
 
@@ -202,6 +219,7 @@ void Gateway::send_provisional_answer(Send& send, Answer answer) {
 
 void Gateway::settle_send(Send& send, Durability durability) {
   if (durability == Durability::kDurable) {
+    if (send.lacks_proofs()) return;
     if (send.returned_submit != nullptr && can_follow_handover(send.answer.verdict))
       return resubmit_send(send);
     finish_send(send, send.answer);
@@ -264,6 +282,13 @@ Time Gateway::run_timers() {
     }
     return true;
   });
+  for (; !proof_deadlines_.empty(); proof_deadlines_.pop_front()) {
+    const auto [deadline, id] = proof_deadlines_.front();
+    Send* send = find_send(id);
+    if (send == nullptr || !send->lacks_proofs()) continue;
+    if (deadline > context_.clock.now) break;
+    finish_send(*send, make_abort_answer(Cause::kVoteTimeout));
+  }
   while (!successor_deadlines_.empty() && successor_deadlines_.begin()->first <= context_.clock.now)
     finish_send(*find_send(successor_deadlines_.begin()->second), make_unknown_answer(Cause::kSendTimeout));
   for (; !sends_.empty(); sends_.pop_front(), ++first_id_) {

@@ -14,7 +14,7 @@
 #include "base/ring_queue.h"
 #include "model/transaction.h"
 #include "protocol/commit/context.h"
-#include "protocol/messages/commit.h"
+#include "protocol/commit/lock_proofs.h"
 
 namespace tideline {
 
@@ -29,6 +29,7 @@ class Gateway {
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
   void handle_report(const Report& report);
+  void handle_lock_proof(const LockProof& proof);
   // Handles a ReturnedSubmit.
   void keep_submit(const Submit& submit);
   // The earlier leaders of `shard` may have lost the sends that they had received. One that hands over passes
@@ -43,6 +44,12 @@ class Gateway {
   // Until it is decided, `dependencies` has the origin's prepare, and the tracker does not watch it.
   struct Send final : DurabilityWaiter, ArenaAllocated<Gateway> {
     void on_settled(Durability durability) override { gateway->settle_send(*this, durability); }
+
+    bool lacks_proofs() const { return proofs != nullptr && !proofs->is_complete(); }
+    LockProofs& find_or_create_proofs() {
+      if (proofs == nullptr) proofs = std::make_unique<LockProofs>();
+      return *proofs;
+    }
 
     Gateway* gateway = nullptr;
     uint64_t id = 0;
@@ -60,6 +67,8 @@ class Gateway {
     std::string results;
     // The encoded Submit of a ReturnedSubmit, or null.
     std::unique_ptr<std::string> returned_submit;
+    // Null unless it is a cross-shard read.
+    std::unique_ptr<LockProofs> proofs;
   };
   // Sends to `origin` with ids below end_id are unknown unless they are decided by `deadline`.
   struct TermChange {
@@ -78,6 +87,7 @@ class Gateway {
   // Returns the shard that runs the transaction first. `decoder` is at its first operation.
   ShardId choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const;
   void send_provisional_answer(Send& send, Answer answer);
+  void watch_dependencies(Send& send);
   void settle_send(Send& send, Durability durability);
   void abort_if_prepare_is_lost(Send& send);
   void finish_send(Send& send, Answer answer);
@@ -92,6 +102,8 @@ class Gateway {
   uint64_t first_id_;
   // The deadlines and ids of successors. Only their deadlines can precede those of sends with lower ids.
   absl::btree_set<std::pair<Time, uint64_t>> successor_deadlines_;
+  // The deadlines and ids of the reads that have needed proofs, in about the order of the deadlines.
+  RingQueue<std::pair<Time, uint64_t>> proof_deadlines_;
   uint64_t pending_count_ = 0;
   MemoryPool& result_pool_;
   std::vector<TermChange> term_changes_;

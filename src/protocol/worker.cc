@@ -293,6 +293,11 @@ class Worker::State {
     return true;
   }
 
+  bool route_message(NodeId /*sender*/, const LockProof& proof) {
+    gateway.handle_lock_proof(proof);
+    return true;
+  }
+
   bool route_message(NodeId /*sender*/, const ReturnedSubmit& returned) {
     gateway.keep_submit(returned.submit);
     return true;

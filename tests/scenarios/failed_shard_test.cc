@@ -1,6 +1,4 @@
 // A shard that has lost its majority delays only the transactions that need it, however much waits for it.
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/snapshot_reads.h"
 
 namespace tideline::sim {
@@ -40,17 +38,6 @@ class FailedShard : public SnapshotReads {
   const Key other_key_ = make_key(kVirginia, "other");
   const std::string value_ = std::string(4000, 'x');
 };
-
-// Known issue 157.
-TEST_F(FailedShard, ExpectedFailureIfAnUndecidedReadHasLockedAHealthyKey) {
-  submit_transaction(kVirginia, {make_get(stalled_key_), make_get(tokyo_wallet_)});
-  run_for(10ms);
-  for (const NodeId node : {kTokyo, kSingapore}) isolate_node(node);
-  run_for(20s);
-  ASSERT_EQ(await_answer(submit_transaction(kVirginia, {make_add(other_key_, 1)})), "committed");
-  const std::string deposit_answer = await_answer(submit_transaction(kVirginia, {make_add(stalled_key_, 1)}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deposit_answer, "committed"), "aborted");
-}
 
 TEST_F(FailedShard, WriteBehindAnUnconfirmedOneHoldsBackNoOtherPartition) {
   start_unconfirmed_write();

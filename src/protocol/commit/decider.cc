@@ -231,15 +231,19 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   const Decision::Kind kind = writes              ? Decision::Kind::kCommit
                               : tally.is_stored() ? Decision::Kind::kStored
                                                   : Decision::Kind::kNoWrites;
-  for (const ShardId participant : record.participants)
-    context_.router.send_to_leader(participant, make_decision(record, builder_, participant, kind));
+  const auto proof_count = static_cast<uint16_t>(attempt.is_read_only ? record.participants.size() : 0);
+  for (const ShardId participant : record.participants) {
+    Decision decision = make_decision(record, builder_, participant, kind);
+    decision.proof_count = proof_count;
+    context_.router.send_to_leader(participant, decision);
+  }
 
   const Answer answer = make_final_answer(evaluation.verdict, tally.is_stored(), builder_.get_clock());
   if (is_origin(attempt)) {
-    open_attempts_.report_answer(attempt, answer, evaluation.dependencies);
+    open_attempts_.report_answer(attempt, answer, evaluation.dependencies, proof_count);
   } else if (context_.cluster_view.get_leader(attempt.id.origin).node != attempt.send.node) {
     // The origin reports too, but that would be a detour.
-    context_.outbox.send_report(attempt.send, answer, evaluation.dependencies);
+    context_.outbox.send_report(attempt.send, answer, evaluation.dependencies, proof_count, attempt.id);
   }
   attempts_.erase_object(pending);
 }

@@ -32,8 +32,7 @@ void OpenAttempts::return_send(std::string_view fields, const SendProgress& prog
   const std::string verdict =
       progress.has_provisional_answer ? encode(progress.get_provisional_verdict()) : "";
   submit.provisional_verdict = verdict;
-  if (submit.send.node < context_.topology.nodes.size())
-    context_.outbox.send_message(submit.send.node, submit.send.worker, ReturnedSubmit{submit});
+  context_.outbox.send_to_gateway(submit.send, ReturnedSubmit{submit});
 }
 
 void OpenAttempts::return_open_sends() {
@@ -48,9 +47,9 @@ size_t OpenAttempts::get_attempt_bytes(const AttemptId& id) {
 }
 
 void OpenAttempts::report_answer(const Attempt& attempt, const Answer& answer,
-                                 const DependencyVector& dependencies) {
+                                 const DependencyVector& dependencies, uint16_t proof_count) {
   close_attempt(attempt.id);
-  context_.outbox.send_report(attempt.send, answer, dependencies);
+  context_.outbox.send_report(attempt.send, answer, dependencies, proof_count, attempt.id);
 }
 
 void OpenAttempts::report_abort(const Attempt& attempt, const PieceAbort& abort) {

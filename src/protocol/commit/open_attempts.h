@@ -71,8 +71,10 @@ class OpenAttempts {
 
   // `fields` is the encoded Submit of the send.
   AttemptId open_attempt(std::string_view fields, SendProgress progress);
-  // Reports `answer`, which holds once `dependencies` is durable. `attempt` may be of an earlier term.
-  void report_answer(const Attempt& attempt, const Answer& answer, const DependencyVector& dependencies);
+  // Reports `answer`, which holds once `dependencies` and `proof_count` LockProofs are durable. `attempt` may
+  // be of an earlier term.
+  void report_answer(const Attempt& attempt, const Answer& answer, const DependencyVector& dependencies,
+                     uint16_t proof_count = 0);
   // `attempt` can never commit.
   void report_abort(const Attempt& attempt, const PieceAbort& abort);
 

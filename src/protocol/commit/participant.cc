@@ -123,9 +123,13 @@ void Participant::release_messages(Prepared& prepared) {
   for (const auto& [envelope, fields] : prepared.withheld_messages)
     context_.router.forward_message(envelope, fields);
   prepared.withheld_messages.clear();
-  prepared.query_deadline = context_.get_attempt_deadline(prepared.attempt.decider);
+  await_decision(prepared);
+}
+
+void Participant::await_decision(Prepared& prepared) {
+  prepared.deadline = context_.get_attempt_deadline(prepared.attempt.decider);
   prepared.ListHook<Prepared>::unlink();
-  waiting_.push_back(prepared);
+  (prepared.attempt.is_read_only ? reading_ : waiting_).push_back(prepared);
 }
 
 bool Participant::is_withholding_messages_for(ShardId decider) const {
@@ -134,8 +138,10 @@ bool Participant::is_withholding_messages_for(ShardId decider) const {
 }
 
 void Participant::restore_record(RecordId id, const PrepareRecord& record) {
-  send_query(take_locks(id, record, std::nullopt,
-                        context_.cluster_view.get_round_trip_to_leader(record.attempt.decider)));
+  Prepared& prepared = take_locks(id, record, std::nullopt,
+                                  context_.cluster_view.get_round_trip_to_leader(record.attempt.decider));
+  await_decision(prepared);
+  send_query(prepared);
 }
 
 void Participant::handle_decision(const Decision& decision) {
@@ -167,6 +173,9 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
   } else {
     builder_.append_record(CloseRecord{prepared.record});
   }
+  if (const SendAddress& send = prepared.attempt.send;
+      prepared.attempt.is_read_only && decision.kind != Decision::Kind::kAbort)
+    context_.outbox.send_to_gateway(send, LockProof{send.id, decision.attempt, builder_.take_position()});
   if (prepared.attempt.id.origin != shard_) return;
   if (decision.kind == Decision::Kind::kAbort) {
     open_attempts_.report_abort(prepared.attempt,
@@ -183,7 +192,7 @@ void Participant::apply_decision(const Prepared& prepared, const Decision& decis
     open_attempts_.report_answer(
         prepared.attempt,
         make_final_answer(decision.verdict, decision.kind == Decision::Kind::kStored, decision.clock),
-        decision.dependencies);
+        decision.dependencies, decision.proof_count);
   }
 }
 
@@ -193,14 +202,15 @@ void Participant::send_query(Prepared& prepared) {
     ++context_.counters.inquiries;
     context_.router.send_to_leader(decider, DecisionQuery{prepared.attempt, shard_});
   }
-  prepared.query_deadline = context_.get_resend_deadline(decider);
+  if (prepared.attempt.is_read_only) return;
+  prepared.deadline = context_.get_resend_deadline(decider);
   prepared.ListHook<Prepared>::unlink();
   querying_.push_back(prepared);
 }
 
 void Participant::on_new_term(ShardId shard, Term term) {
   std::vector<Prepared*> affected;
-  for (PreparedList* list : {&querying_, &waiting_}) {
+  for (PreparedList* list : {&querying_, &waiting_, &reading_}) {
     for (Prepared& prepared : *list) {
       if (prepared.attempt.decider == shard && prepared.attempt.decider_term < term)
         affected.push_back(&prepared);
@@ -211,7 +221,21 @@ void Participant::on_new_term(ShardId shard, Term term) {
 
 void Participant::run_timers() {
   for (PreparedList* list : {&querying_, &waiting_}) {
-    while (!list->empty() && list->front().query_deadline <= context_.clock.now) send_query(list->front());
+    while (!list->empty() && list->front().deadline <= context_.clock.now) send_query(list->front());
+  }
+  if (!reading_.empty() && next_read_check_ <= context_.clock.now) release_overdue_reads();
+}
+
+// Without this shard's LockProof, the read cannot be confirmed.
+void Participant::release_overdue_reads() {
+  const Time now = context_.clock.now;
+  next_read_check_ = now + context_.options.heartbeat_interval;
+  for (auto next = reading_.begin(); next != reading_.end();) {
+    const Prepared& prepared = *next++;
+    if (now < prepared.deadline && !context_.cluster_view.is_silent(prepared.attempt.decider, now)) continue;
+    builder_.append_record(CloseRecord{prepared.record});
+    open_attempts_.report_abort(prepared.attempt, {Cause::kVoteTimeout});
+    prepared_.erase_object(prepared);
   }
 }
 

@@ -1,5 +1,6 @@
 // A shard's part in the cross-shard attempts that others decide: it prepares a piece, votes, and holds the
-// piece's locks until it learns the decision.
+// piece's locks until it learns the decision. Only those of a read-only attempt are released without one
+// (lock_proofs.h).
 #pragma once
 
 #include <optional>
@@ -33,7 +34,8 @@ class Participant {
     ArenaBytes<LockSet> effect_bytes;
     EffectList effects;
     std::optional<LockSet> locks;
-    Time query_deadline;
+    // When to ask the decider or, in a read-only attempt, to release the locks.
+    Time deadline;
     // A lagging shard sends nothing about an attempt until its prepare is durable, so that its lag and its
     // rollbacks do not reach other shards' keys.
     bool withholds_messages = false;
@@ -85,7 +87,10 @@ class Participant {
   void send_vote(const ParticipantPiece& piece, Evaluation& evaluation);
   void vote_to_abort(const Attempt& attempt, const PieceAbort& abort);
   void release_messages(Prepared& prepared);
+  // Moves `prepared` to waiting_ or reading_.
+  void await_decision(Prepared& prepared);
   void send_query(Prepared& prepared);
+  void release_overdue_reads();
   void apply_decision(const Prepared& prepared, const Decision& decision);
 
   const CommitContext& context_;
@@ -96,12 +101,15 @@ class Participant {
   Admission& admission_;
   OpenAttempts& open_attempts_;
   AttemptTable<Prepared> prepared_;
-  // Each Prepared is in one of these three lists. This one waits for its record to be durable.
+  // Each Prepared is in one of these four lists. This one waits for its record to be durable.
   PreparedList withholding_;
   // Has voted, in about the order of the deadlines.
   PreparedList waiting_;
   // Has asked the decider, in about the order of the deadlines.
   PreparedList querying_;
+  // Read-only attempts are here instead of in waiting_ or querying_.
+  PreparedList reading_;
+  Time next_read_check_;
 };
 
 }  // namespace tideline

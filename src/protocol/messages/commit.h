@@ -181,7 +181,9 @@ struct Decision {
   DependencyVector dependencies;
   // As in Vote.
   uint32_t retry_delay_us = 0;
-  TIDELINE_FIELDS(attempt, decider, kind, clock, verdict, dependencies, retry_delay_us)
+  // As in ProofRequirement.
+  uint16_t proof_count = 0;
+  TIDELINE_FIELDS(attempt, decider, kind, clock, verdict, dependencies, retry_delay_us, proof_count)
 };
 
 // The participant position.shard has logged the decision at or before `position`.
@@ -212,15 +214,38 @@ struct StampAnnouncement {
   TIDELINE_FIELDS(clock)
 };
 
-// If answer.is_final, the answer holds once `dependencies` is durable. Otherwise it is provisional, and
-// `dependencies` has the position of the origin's prepare, if it has logged one.
+// From a participant of a read-only attempt to the gateway. The leader of `position` still held the locks
+// when it learned that the decider had finished with the attempt.
+struct LockProof {
+  static constexpr MessageSchema kSchema{68, Route::kGateway, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  uint64_t send_id = 0;
+  AttemptId attempt;
+  Position position;
+  TIDELINE_FIELDS(send_id, attempt, position)
+};
+
+// The verdict of a cross-shard read needs a LockProof from each of its `proof_count` participants.
+struct ProofRequirement {
+  uint16_t proof_count = 0;
+  AttemptId attempt;
+
+  void visit_fields(auto& visit) {
+    visit(proof_count);
+    if (proof_count > 0) visit(attempt);
+  }
+};
+
+// If answer.is_final, the answer holds once `dependencies` and the required proofs are durable. Otherwise it
+// is provisional, and `dependencies` has the position of the origin's prepare, if it has logged one.
 struct Report {
   static constexpr MessageSchema kSchema{66, Route::kGateway, Lane::kTransaction, Relay::kAllowed, kVersion5};
 
   uint64_t send_id = 0;
   Answer answer;
   DependencyVector dependencies;
-  TIDELINE_FIELDS(send_id, answer, dependencies)
+  ProofRequirement required_proofs;
+  TIDELINE_FIELDS(send_id, answer, dependencies, required_proofs)
 };
 
 // The origin's leader has stepped down after an attempt of the send, which the next leader cannot repeat. If
@@ -232,8 +257,8 @@ struct ReturnedSubmit {
   TIDELINE_FIELDS(submit)
 };
 
-using CommitMessages =
-    MessageList<Submit, CancelledSends, PrepareRequest, DecideRequest, PrepareReply, DecisionQuery, Decision,
-                Acknowledgement, HandoverAcknowledgement, StampAnnouncement, Report, ReturnedSubmit>;
+using CommitMessages = MessageList<Submit, CancelledSends, PrepareRequest, DecideRequest, PrepareReply,
+                                   DecisionQuery, Decision, Acknowledgement, HandoverAcknowledgement,
+                                   StampAnnouncement, Report, ReturnedSubmit, LockProof>;
 
 }  // namespace tideline

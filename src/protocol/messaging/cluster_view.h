@@ -28,9 +28,13 @@ class ClusterView {
   bool record_leader(NodeId sender, const LeaderStatus& status, Time now);
   void forget_leader(ShardId shard, Term term);
   const Leader& get_leader(ShardId shard) const { return leaders_[shard]; }
+  // Unlike is_available, this does not change during a handover.
+  bool is_silent(ShardId shard, Time now) const {
+    return now - leaders_[shard].last_heard >= silence_timeout_;
+  }
   bool is_available(ShardId shard, Time now) const {
-    const Leader& leader = leaders_[shard];
-    return leader.node != kNoNode && is_reachable(leader.node) && now - leader.last_heard < silence_timeout_;
+    const NodeId node = leaders_[shard].node;
+    return node != kNoNode && is_reachable(node) && !is_silent(shard, now);
   }
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;

@@ -118,13 +118,13 @@ void Outbox::forward_packet(const RelayedPacket& relayed) {
 }
 
 void Outbox::send_report(const SendAddress& address, const Answer& answer,
-                         const DependencyVector& dependencies) {
-  if (address.node >= packets_.size()) return;
+                         const DependencyVector& dependencies, uint16_t proof_count,
+                         const AttemptId& attempt) {
   // A gateway ignores the reports of a send after the final one, so only that may overtake others.
   const bool is_large =
       answer.is_final && answer.verdict.results.size() > std::min(kSmallOutputBytes, max_uncharged_bytes_);
-  send_message(address.node, address.worker, Report{address.id, answer, dependencies},
-               is_large ? Lane::kResult : Lane::kTransaction);
+  send_to_gateway(address, Report{address.id, answer, dependencies, {proof_count, attempt}},
+                  is_large ? Lane::kResult : Lane::kTransaction);
 }
 
 size_t Outbox::get_loopback_bytes() const {

@@ -87,9 +87,16 @@ class Outbox {
   // Lanes overtake each other, so the next message of a transaction to each node follows a StampAnnouncement
   // in its own lane.
   void pass_on_stamp(uint64_t clock) { heard_stamp_clock_ = std::max(heard_stamp_clock_, clock); }
-  // Sends a Report to the gateway of `address`.
+  // `address` comes from another node's message, so it may name no node.
+  template <typename Message>
+  void send_to_gateway(const SendAddress& address, const Message& message,
+                       Lane lane = Message::kSchema.default_lane) {
+    if (address.node < packets_.size()) send_message(address.node, address.worker, message, lane);
+  }
+  // Sends a Report to the gateway of `address`. The last two arguments are its ProofRequirement.
   void send_report(const SendAddress& address, const Answer& answer,
-                   const DependencyVector& dependencies = {});
+                   const DependencyVector& dependencies = {}, uint16_t proof_count = 0,
+                   const AttemptId& attempt = {});
   // Reports that the send at `address` certainly had no effect.
   void report_abort(const SendAddress& address, Cause cause) {
     send_report(address, make_abort_answer(cause));
