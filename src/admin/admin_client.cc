@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "config/units.h"
 #include "rpc/metadata_keys.h"
 
@@ -85,6 +86,26 @@ bool has_accepted_move(const v1::NodeStatus& target, ShardId shard) {
   const auto replica = std::ranges::find(target.replicas(), uint32_t{shard}, &v1::ReplicaStatus::shard);
   if (replica == target.replicas().end() || replica->role() != v1::ReplicaStatus::LEADER) return false;
   return replica->is_pinned();
+}
+
+// Returns the nodes of `topology` that are not removed, and that `reports` lacks.
+std::vector<NodeReport> list_other_nodes(const Topology& topology, const std::vector<NodeReport>& reports) {
+  std::vector<NodeReport> nodes;
+  for (const Topology::Node& node : topology.nodes) {
+    if (!node.is_removed() && std::ranges::count(reports, node.name, &NodeReport::name) == 0)
+      nodes.push_back({node.name, topology.sites[node.site].name, node.client_address});
+  }
+  return nodes;
+}
+
+// Drops the removed nodes.
+void set_memberships(const Topology& topology, std::vector<NodeReport>& reports) {
+  for (NodeReport& report : reports) {
+    const NodeId node = topology.find_node(report.name);
+    report.membership = node == kNoNode ? std::nullopt : std::optional(topology.nodes[node].membership);
+  }
+  std::erase_if(reports,
+                [](const NodeReport& report) { return report.membership == NodeMembership::kRemoved; });
 }
 
 struct PendingComparison {
@@ -174,25 +195,19 @@ AdminClient::AdminClient(const std::vector<std::string>& endpoints,
   for (const std::string& endpoint : endpoints) nodes_.push_back({endpoint, "", endpoint});
 }
 
-// A new channel for each call avoids gRPC's reconnection backoff, which would hide a restarted node.
-std::shared_ptr<grpc::Channel> AdminClient::create_channel(const std::string& address) const {
-  grpc::ChannelArguments arguments;
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  return grpc::CreateCustomChannel(address, credentials_, arguments);
-}
-
 std::unique_ptr<v1::Admin::Stub> AdminClient::connect_to_node(const std::string& address) const {
-  return v1::Admin::NewStub(create_channel(address));
+  return v1::Admin::NewStub(create_admin_channel(address, credentials_));
 }
 
 NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) const {
   const auto deadline = std::chrono::system_clock::now() + timeout;
   v1::NodeStatus status;
+  std::shared_ptr<grpc::Channel> channel;
   const auto fetch_status = [&] {
+    channel = create_admin_channel(node.address, credentials_);
     grpc::ClientContext context;
     context.set_deadline(deadline);
-    grpc::Status result = connect_to_node(node.address)->GetStatus(&context, {}, &status);
+    grpc::Status result = v1::Admin::NewStub(channel)->GetStatus(&context, {}, &status);
     node.has_unresponsive_worker = context.GetServerTrailingMetadata().contains(kUnresponsiveWorkerKey);
     return result;
   };
@@ -210,9 +225,41 @@ NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) con
   } else {
     node.name = status.node_name();
     node.site = status.site();
+    node.topology_version = update_topology(channel, status.cluster_id(), timeout);
     node.status = std::move(status);
   }
   return node;
+}
+
+void AdminClient::fetch_node_reports(const std::vector<NodeReport>& nodes, Duration timeout,
+                                     std::vector<NodeReport>& reports) const {
+  std::vector<std::future<NodeReport>> futures;
+  futures.reserve(nodes.size());
+  for (const NodeReport& node : nodes)
+    futures.push_back(std::async(std::launch::async, &AdminClient::fetch_node_report, this, node, timeout));
+  for (std::future<NodeReport>& future : futures) reports.push_back(future.get());
+}
+
+uint64_t AdminClient::update_topology(const std::shared_ptr<grpc::Channel>& channel,
+                                      const std::string& cluster_id, Duration timeout) const {
+  std::unique_lock lock(stored_topology_mutex_);
+  const auto get_min_version = [&]() -> uint64_t {
+    return stored_topologies_.contains(cluster_id) ? stored_topologies_[cluster_id].version + 1 : 0;
+  };
+  const uint64_t min_version = get_min_version();
+  lock.unlock();
+  const TopologyReport report =
+      fetch_topology_report(channel, min_version, timeout).value_or(TopologyReport());
+  lock.lock();
+  if (report.topology && report.version >= get_min_version())
+    stored_topologies_[cluster_id] = *report.topology;
+  return report.version;
+}
+
+std::optional<Topology> AdminClient::get_stored_topology() const {
+  const std::lock_guard lock(stored_topology_mutex_);
+  const auto entry = stored_topologies_.find(cluster_id_);
+  return entry == stored_topologies_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 NodeReport AdminClient::find_node_report(const ClusterStatus& status, const std::string& node_name) const {
@@ -223,7 +270,9 @@ NodeReport AdminClient::find_node_report(const ClusterStatus& status, const std:
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
     v1::ClusterDescription description;
-    if (!v1::Tideline::NewStub(create_channel(node.address))->Describe(&context, {}, &description).ok())
+    if (!v1::Tideline::NewStub(create_admin_channel(node.address, credentials_))
+             ->Describe(&context, {}, &description)
+             .ok())
       continue;
     const auto entry = std::ranges::find(description.nodes(), node_name, &v1::ClusterDescription::Node::name);
     if (entry == description.nodes().end()) continue;
@@ -257,12 +306,8 @@ bool AdminClient::send_request(const ClusterStatus& status, const Request& reque
 }
 
 ClusterStatus AdminClient::collect_status(Duration timeout) const {
-  std::vector<std::future<NodeReport>> futures;
-  for (const NodeReport& node : nodes_) {
-    futures.push_back(std::async(std::launch::async, &AdminClient::fetch_node_report, this, node, timeout));
-  }
   std::vector<NodeReport> reports;
-  for (std::future<NodeReport>& future : futures) reports.push_back(future.get());
+  fetch_node_reports(nodes_, timeout, reports);
   for (NodeReport& node : reports) {
     if (!node.status) continue;
     if (cluster_id_.empty()) cluster_id_ = node.status->cluster_id();
@@ -273,7 +318,16 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
   std::set<std::string> node_names;
   std::erase_if(reports,
                 [&](const NodeReport& node) { return node.status && !node_names.insert(node.name).second; });
-  return merge_node_reports(std::move(reports), topology_ ? &*topology_ : nullptr);
+  std::optional<Topology> stored_topology = get_stored_topology();
+  const Topology* topology = topology_ ? &*topology_ : nullptr;
+  if (topology_ && stored_topology) {
+    topology = &*stored_topology;
+    fetch_node_reports(list_other_nodes(*topology, reports), timeout, reports);
+    set_memberships(*topology, reports);
+  }
+  ClusterStatus status = merge_node_reports(std::move(reports), topology);
+  status.topology = std::move(stored_topology);
+  return status;
 }
 
 ClusterStatus AdminClient::assess_health() const {
@@ -345,6 +399,7 @@ void AdminClient::flush_write_buffers(Duration timeout) const {
   poll_until_done(timeout, "empty write buffers", [&] {
     std::vector<std::string> causes;
     for (const NodeReport& node : collect_status().nodes) {
+      if (node.is_inactive()) continue;
       if (!node.status) {
         causes.push_back(fmt::format("node {}: {}", node.name, node.error));
         continue;

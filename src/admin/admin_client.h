@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -65,9 +66,14 @@ class AdminClient {
   void flush_write_buffers(Duration timeout) const;
 
  private:
-  std::shared_ptr<grpc::Channel> create_channel(const std::string& address) const;
   std::unique_ptr<v1::Admin::Stub> connect_to_node(const std::string& address) const;
   NodeReport fetch_node_report(NodeReport node, Duration timeout) const;
+  void fetch_node_reports(const std::vector<NodeReport>& nodes, Duration timeout,
+                          std::vector<NodeReport>& reports) const;
+  // Keeps the topology of the node behind `channel` if it is the latest. Returns its version, or 0.
+  uint64_t update_topology(const std::shared_ptr<grpc::Channel>& channel, const std::string& cluster_id,
+                           Duration timeout) const;
+  std::optional<Topology> get_stored_topology() const;
   // Queries a node that `status` lacks, at the address that the nodes in `status` have for it.
   NodeReport find_node_report(const ClusterStatus& status, const std::string& node_name) const;
   // Sends a request to the leader of `shard`, or else to any serving node. Returns false if no node serves.
@@ -81,7 +87,11 @@ class AdminClient {
   // That of the cluster file, or else of the first endpoint that has answered. So a client of endpoints must
   // not be shared between threads.
   mutable std::string cluster_id_;
+  // That of the cluster file, which counts only while no node has reported one.
   std::optional<Topology> topology_;
+  mutable std::mutex stored_topology_mutex_;
+  // By cluster id, since an endpoint may belong to another cluster.
+  mutable std::map<std::string, Topology> stored_topologies_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
 };
 

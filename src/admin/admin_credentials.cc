@@ -1,5 +1,7 @@
 #include "admin/admin_credentials.h"
 
+#include <grpcpp/grpcpp.h>
+
 #include "base/throw_on_error.h"
 #include "config/files.h"
 #include "net/certificates.h"
@@ -10,6 +12,13 @@ namespace {
 
 TlsFiles get_admin_files(const std::filesystem::path& tls_directory, const std::string& identity) {
   return get_tls_files(tls_directory, {CertificateRole::kAdmin, identity.empty() ? "admin" : identity});
+}
+
+std::shared_ptr<grpc::ChannelCredentials> load_credentials(const TlsFiles& files) {
+  // gRPC would trust the authorities of the system in place of an empty file.
+  throw_on_error(net::load_tls_context(files).status());
+  return grpc::SslCredentials(
+      {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
 }
 
 }  // namespace
@@ -24,11 +33,21 @@ std::optional<client::TlsOptions> find_admin_tls_options(const std::filesystem::
 std::shared_ptr<grpc::ChannelCredentials> make_admin_credentials(const std::filesystem::path& tls_directory,
                                                                  const std::string& identity) {
   if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
-  const TlsFiles files = get_admin_files(tls_directory, identity);
-  // gRPC would trust the authorities of the system in place of an empty file.
-  throw_on_error(net::load_tls_context(files).status());
-  return grpc::SslCredentials(
-      {read_file(files.ca_certificate), read_file(files.private_key), read_file(files.certificate)});
+  return load_credentials(get_admin_files(tls_directory, identity));
+}
+
+std::shared_ptr<grpc::ChannelCredentials> make_node_credentials(const std::filesystem::path& tls_directory,
+                                                                const std::string& node_name) {
+  if (tls_directory.empty()) return grpc::InsecureChannelCredentials();
+  return load_credentials(get_tls_files(tls_directory, {CertificateRole::kNode, node_name}));
+}
+
+std::shared_ptr<grpc::Channel> create_admin_channel(
+    const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  return grpc::CreateCustomChannel(address, credentials, arguments);
 }
 
 }  // namespace tideline

@@ -16,4 +16,12 @@ std::optional<client::TlsOptions> find_admin_tls_options(const std::filesystem::
 std::shared_ptr<grpc::ChannelCredentials> make_admin_credentials(const std::filesystem::path& tls_directory,
                                                                  const std::string& identity);
 
+// Like make_admin_credentials, with the certificate of the node `node_name`.
+std::shared_ptr<grpc::ChannelCredentials> make_node_credentials(const std::filesystem::path& tls_directory,
+                                                                const std::string& node_name);
+
+// A new channel for each call avoids gRPC's reconnection backoff, which would hide a restarted node.
+std::shared_ptr<grpc::Channel> create_admin_channel(
+    const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials);
+
 }  // namespace tideline

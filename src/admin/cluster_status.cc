@@ -53,6 +53,7 @@ void determine_leader(const std::vector<NodeReport>& nodes, ShardReport& shard) 
 std::string describe_node_problem(const NodeReport& node) {
   if (node.has_unresponsive_worker)
     return fmt::format("has a worker thread that does not respond: {}", node.error);
+  if (node.is_inactive()) return {};
   if (!node.status) return fmt::format("is unreachable at {}: {}", node.address, node.error);
   if (node.status->state() == v1::NodeStatus::STOPPING) return "is stopping";
   if (node.status->state() != v1::NodeStatus::SERVING) return "is starting";
@@ -61,6 +62,14 @@ std::string describe_node_problem(const NodeReport& node) {
     if (!link.is_connected()) peers.push_back(link.node_name());
   }
   return peers.empty() ? "" : fmt::format("has no link to {}", fmt::join(peers, ", "));
+}
+
+std::string describe_inactive_node(const NodeReport& node) {
+  if (!node.membership)
+    return fmt::format("node {} is in the cluster file, but `tideline add-node` has not added it", node.name);
+  if (node.membership == NodeMembership::kJoining)
+    return fmt::format("node {} was added, but has not joined; run `tideline join` and start it", node.name);
+  return fmt::format("the removal of node {} is incomplete; repeat `tideline remove-node`", node.name);
 }
 
 std::string describe_wrong_clock(const NodeReport& node) {
@@ -189,6 +198,7 @@ std::vector<std::string> ClusterStatus::list_problems() const {
 std::vector<std::string> ClusterStatus::list_warnings() const {
   std::vector<std::string> warnings;
   for (const NodeReport& node : nodes) {
+    if (node.is_inactive()) warnings.push_back(describe_inactive_node(node));
     if (node.status && node.status->is_disk_space_low())
       warnings.push_back(
           fmt::format("node {} is short of disk space, so its shards refuse new data", node.name));

@@ -21,7 +21,15 @@ struct NodeReport {
   std::string error;
   // The node answered, but without a status, because a worker did not report in time.
   bool has_unresponsive_worker = false;
+  // None if the cluster file lists the node, but the topology does not.
+  std::optional<NodeMembership> membership = NodeMembership::kActive;
+  // The version that the node has saved, or 0.
+  uint64_t topology_version = 0;
 
+  // True for a node that does not answer, and is not expected to.
+  bool is_inactive() const {
+    return !status && !has_unresponsive_worker && membership != NodeMembership::kActive;
+  }
   // Returns 0 for an unreachable node.
   uint64_t get_counter(const std::string& counter_name) const;
 };
@@ -61,6 +69,8 @@ struct ClusterStatus {
   std::vector<NodeReport> nodes;
   // Indexed by ShardId.
   std::vector<ShardReport> shards;
+  // The latest that a node has reported.
+  std::optional<Topology> topology;
 
   // Makes each replica count as behind unless it has applied all epochs of its shard in `earlier_status`.
   void require_epochs_of(const ClusterStatus& earlier_status);
@@ -70,7 +80,7 @@ struct ClusterStatus {
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
   // is impaired, being rebuilt, behind or missing. Empty if the cluster is healthy.
   std::vector<std::string> list_problems() const;
-  // Describes what will become a problem: certificates that expire soon, and full disks.
+  // Describes certificates that expire soon, full disks, and unfinished additions and removals of nodes.
   std::vector<std::string> list_warnings() const;
 };
 

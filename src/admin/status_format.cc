@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/node_versions.h"
+#include "model/topology_change.h"
 
 namespace tideline {
 namespace {
@@ -23,6 +24,8 @@ double convert_to_milliseconds(uint64_t microseconds) { return static_cast<doubl
 
 std::string get_state_name(const NodeReport& node) {
   if (node.has_unresponsive_worker) return "unresponsive";
+  if (node.is_inactive())
+    return std::string(node.membership ? get_membership_name(*node.membership) : "unregistered");
   return node.status ? absl::AsciiStrToLower(v1::NodeStatus::State_Name(node.status->state()))
                      : "unreachable";
 }
@@ -123,6 +126,7 @@ Json make_node_json(const NodeReport& node) {
   }
   const v1::NodeStatus& status = *node.status;
   json["version"] = status.version();
+  json["topology_version"] = node.topology_version;
   json["cluster_versions"] = status.cluster_version() == 0
                                  ? Json()
                                  : Json{{"active", status.cluster_version()},
@@ -145,6 +149,24 @@ Json make_node_json(const NodeReport& node) {
     json["links"].push_back({{"node", link.node_name()},
                              {"is_connected", link.is_connected()},
                              {"round_trip_ms", convert_to_milliseconds(link.round_trip_us())}});
+  }
+  return json;
+}
+
+Json make_topology_json(const Topology& topology) {
+  Json json = {{"version", topology.version}, {"cluster_version", topology.cluster_version}};
+  for (const Topology::Node& node : topology.nodes) {
+    json["nodes"].push_back({{"name", node.name},
+                             {"site", topology.sites[node.site].name},
+                             {"membership", get_membership_name(node.membership)}});
+  }
+  for (const Topology::Shard& shard : topology.shards) {
+    Json entry = {{"home_site", topology.sites[shard.home_site].name}};
+    for (const NodeId node : shard.replicas) entry["replicas"].push_back(topology.nodes[node].name);
+    for (const SiteId site : shard.permitted_sites)
+      entry["permitted_sites"].push_back(topology.sites[site].name);
+    if (shard.permitted_sites.empty()) entry["permitted_sites"].push_back(kAllSites);
+    json["shards"].push_back(std::move(entry));
   }
   return json;
 }
@@ -204,6 +226,7 @@ std::string format_status_json(const ClusterStatus& status) {
       {"warnings", status.list_warnings()},     {"nodes", Json::array()},         {"shards", Json::array()}};
   for (const NodeReport& node : status.nodes) json["nodes"].push_back(make_node_json(node));
   for (const ShardReport& shard : status.shards) json["shards"].push_back(make_shard_json(shard));
+  json["topology"] = status.topology ? make_topology_json(*status.topology) : Json();
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

@@ -46,6 +46,7 @@ class ClusterDiskSpace {
  public:
   explicit ClusterDiskSpace(size_t node_count) : reports_(node_count) {}
 
+  void set_node_count(size_t node_count) { reports_.resize(node_count); }
   void record_report(NodeId node, DiskSpace space, Time now);
   // True if no node is short of space.
   bool is_ample(Time now) const { return now >= last_expiry_; }

@@ -51,8 +51,8 @@ struct NodeMemory {
         // The last holder stands for the gateways.
         snapshot_reads(limits.snapshot_read_bytes, topology.shards.size() + 1),
         loaded_values(limits.loaded_value_bytes, topology.shards.size()),
-        epoch_packets(limits.epoch_packet_bytes, topology.nodes.size()),
-        control_packets(limits.control_packet_bytes, topology.nodes.size()) {}
+        epoch_packets(limits.epoch_packet_bytes, kMaxNodeCount),
+        control_packets(limits.control_packet_bytes, kMaxNodeCount) {}
 
   // The holders are shards.
   MemoryPool leaders;

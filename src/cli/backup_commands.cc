@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "admin/topology_client.h"
 #include "archive/backup/archiver.h"
 #include "archive/backup/backup.h"
 #include "archive/clock_text.h"
@@ -38,7 +39,7 @@ archive::ReplicaClient make_replica_client(const ConnectionFlags& flags) {
   target.config->tls_directory = target.tls_directory;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  return archive::ReplicaClient(*target.config, target.identity);
+  return archive::ReplicaClient(fetch_cluster_config(*target.config, target.identity), target.identity);
 }
 
 void run_backup(const BackupFlags& flags) {

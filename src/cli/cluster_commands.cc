@@ -1,4 +1,4 @@
-// `tideline cluster up`, `down` and `fault`.
+// `tideline cluster up`, `down`, `add-node` and `fault`.
 #include <fmt/core.h>
 
 #include "cli/archive_flags.h"
@@ -6,6 +6,7 @@
 #include "cli/local_cluster_flags.h"
 #include "cli/unit_flags.h"
 #include "cluster/local_archivers.h"
+#include "cluster/local_membership.h"
 
 namespace tideline {
 namespace {
@@ -83,6 +84,24 @@ void add_down_command(CLI::App& cluster) {
   const CLI::Option* force = command.add_flag("--force")->description("Send SIGKILL instead of SIGINT");
   command.callback([=] {
     LocalCluster::stop_directory(*directory, force->as<bool>() ? StopMode::kKill : StopMode::kPlanned);
+  });
+}
+
+void add_node_command(CLI::App& cluster) {
+  struct Flags {
+    std::string directory;
+    std::string site;
+    Duration timeout = LocalClusterOptions().start_timeout;
+  };
+  auto flags = std::make_shared<Flags>();
+  CLI::App& command =
+      *cluster.add_subcommand("add-node", "Add a node to the running cluster, and wait until it serves");
+  command.add_option("SITE", flags->site, "The site of the new node")->required();
+  add_directory_option(command, flags->directory);
+  add_duration_option(command, "--timeout", flags->timeout, "How long to wait");
+  command.callback([=] {
+    const NodeConfig node = add_local_node(ClusterDirectory(flags->directory), flags->site, flags->timeout);
+    fmt::print("{} serves at {}\n", node.name, node.client.advertised.to_string());
   });
 }
 
@@ -190,6 +209,7 @@ void add_cluster_commands(CLI::App& app) {
   cluster.require_subcommand(1);
   add_up_command(cluster);
   add_down_command(cluster);
+  add_node_command(cluster);
   add_fault_commands(cluster);
 }
 

@@ -4,13 +4,16 @@
 // CLI::RuntimeError for a bare exit status.
 #pragma once
 
+#include "base/cluster_version.h"
 #include "cli/number_flags.h"
 
 namespace tideline {
 
-// server, init, sample-config
-void add_server_commands(CLI::App& app);
-// cluster up, cluster down, cluster fault
+// server, init, join, rebuild, waive-site, sample-config. `versions` are those of this release.
+void add_server_commands(CLI::App& app, const ClusterVersions& versions);
+// add-node, remove-node, permit-sites, finalize-upgrade
+void add_topology_commands(CLI::App& app);
+// cluster up, cluster down, cluster add-node, cluster fault
 void add_cluster_commands(CLI::App& app);
 // status, move-leader, compare-replicas
 void add_admin_commands(CLI::App& app);

@@ -12,7 +12,7 @@ int run_program(int argc, char** argv) {
   CLI::App app("Tideline, a geo-replicated transactional key-value store", "tideline");
   app.set_version_flag("--version", "tideline " TIDELINE_VERSION);
   app.require_subcommand(1);
-  add_server_commands(app);
+  add_server_commands(app, {.newest = kNewestClusterVersion + TIDELINE_ARTIFICIAL_VERSION_COUNT});
   add_cluster_commands(app);
   add_data_commands(app);
   add_execute_command(app);
@@ -20,6 +20,7 @@ int run_program(int argc, char** argv) {
   add_import_command(app);
   add_feed_command(app);
   add_admin_commands(app);
+  add_topology_commands(app);
   add_backup_commands(app);
   add_restore_command(app);
   add_archive_commands(app);

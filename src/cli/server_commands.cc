@@ -1,8 +1,10 @@
-// `tideline server`, `init`, `rebuild`, `waive-site` and `sample-config`.
+// `tideline server`, `init`, `join`, `rebuild`, `waive-site` and `sample-config`.
 #include <fmt/core.h>
 
 #include <future>
 
+#include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "base/throw_on_error.h"
 #include "cli/commands.h"
 #include "config/sample_config.h"
@@ -24,6 +26,7 @@ struct ServerFlags {
   std::vector<std::string> waived_sites;
   bool are_other_machines_retired = false;
   std::string cluster_id;
+  ClusterVersions versions;
 };
 
 std::string validate_address(const std::string& text) {
@@ -42,7 +45,8 @@ void apply_overrides(const ServerFlags& flags, ClusterConfig& config, NodeId id)
 void run_node(const ServerFlags& flags) {
   ClusterConfig config = read_cluster_config(flags.config_file);
   const ServerOptions options{.node = config.get_node_id(flags.node_names[0]),
-                              .is_insecure = flags.is_insecure};
+                              .is_insecure = flags.is_insecure,
+                              .versions = flags.versions};
   apply_overrides(flags, config, options.node);
   throw_on_error(run_server(config, options));
 }
@@ -68,6 +72,23 @@ void update_data_directories(const ServerFlags& flags, std::string_view action,
   }
 }
 
+// The machine of `node` may have no other certificate than that node's.
+TopologyClient connect_to_peers(const ClusterConfig& config, NodeId node) {
+  return {config, make_node_credentials(config.tls_directory, config.nodes[node].name)};
+}
+
+std::optional<Topology> find_topology_for_rebuild(const ClusterConfig& config, NodeId node) {
+  std::string cause = "no other node answers";
+  try {
+    if (std::optional<Topology> topology = connect_to_peers(config, node).find_topology()) return topology;
+  } catch (const std::runtime_error& error) {
+    cause = error.what();
+  }
+  fmt::print("taking the nodes from the cluster file, which must have those of `tideline init`, because {}\n",
+             cause);
+  return std::nullopt;
+}
+
 std::vector<SiteId> find_waived_sites(const ServerFlags& flags, const ClusterConfig& config, NodeId node) {
   std::vector<SiteId> sites;
   for (const std::string& name : flags.waived_sites) {
@@ -77,6 +98,10 @@ std::vector<SiteId> find_waived_sites(const ServerFlags& flags, const ClusterCon
     }
   }
   return sites;
+}
+
+void add_tls_option(CLI::App& command, ServerFlags& flags) {
+  command.add_option("--tls-dir", flags.tls_directory, "Overrides tls_directory")->type_name("DIR");
 }
 
 // Returns the option --node.
@@ -90,11 +115,11 @@ CLI::Option* add_node_options(CLI::App& command, ServerFlags& flags) {
 
 }  // namespace
 
-void add_server_commands(CLI::App& app) {
-  auto flags = std::make_shared<ServerFlags>();
+void add_server_commands(CLI::App& app, const ClusterVersions& versions) {
+  auto flags = std::make_shared<ServerFlags>(ServerFlags{.versions = versions});
   CLI::App& server = *app.add_subcommand("server", "Run a node until SIGTERM or SIGINT");
   add_node_options(server, *flags)->expected(1)->allow_extra_args(false);
-  server.add_option("--tls-dir", flags->tls_directory, "Overrides tls_directory")->type_name("DIR");
+  add_tls_option(server, *flags);
   for (const auto& [service, value] :
        {std::pair("peer", &flags->peer_listen), std::pair("client", &flags->client_listen),
         std::pair("metrics", &flags->metrics_listen)}) {
@@ -109,12 +134,31 @@ void add_server_commands(CLI::App& app) {
 
   CLI::App& init = *app.add_subcommand("init", "Create the data directories of nodes of a new cluster");
   add_node_options(init, *flags);
-  init.callback([=] { update_data_directories(*flags, "initialized", initialize_data_directory); });
+  init.callback([=] {
+    update_data_directories(*flags, "initialized", [&](const ClusterConfig& config, NodeId node) {
+      return initialize_data_directory(config, node, versions);
+    });
+  });
+
+  CLI::App& join = *app.add_subcommand("join", "Create the data directory of a node that add-node has added");
+  add_node_options(join, *flags);
+  add_tls_option(join, *flags);
+  join.callback([=] {
+    update_data_directories(*flags, "initialized", [&](const ClusterConfig& config, NodeId node) {
+      return join_cluster(config, node, connect_to_peers(config, node).fetch_topology(), versions);
+    });
+  });
 
   CLI::App& rebuild = *app.add_subcommand(
       "rebuild", "Declare a stopped node's missing data lost, so that its next start rebuilds it");
   add_node_options(rebuild, *flags);
-  rebuild.callback([=] { update_data_directories(*flags, "prepared the rebuild of", declare_data_lost); });
+  add_tls_option(rebuild, *flags);
+  rebuild.callback([=] {
+    update_data_directories(*flags, "prepared the rebuild of", [&](const ClusterConfig& config, NodeId node) {
+      return declare_data_lost(
+          config, node, [&] { return find_topology_for_rebuild(config, node); }, versions);
+    });
+  });
 
   CLI::App& waive = *app.add_subcommand(
       "waive-site", "Let the next start of a stopped node proceed without a site that is lost for good");
@@ -126,7 +170,8 @@ void add_server_commands(CLI::App& app) {
     update_data_directories(
         *flags, "saved a waiver for the next start of", [&](const ClusterConfig& config, NodeId node) {
           return save_site_waiver(
-              config, node, {find_waived_sites(*flags, config, node), flags->are_other_machines_retired});
+              config, node, {find_waived_sites(*flags, config, node), flags->are_other_machines_retired},
+              versions);
         });
   });
 

@@ -18,6 +18,8 @@ EmulatorControl::EmulatorControl(const ClusterDirectory& directory)
 
 bool EmulatorControl::is_serving() const { return client_.list_rules().ok(); }
 
+void EmulatorControl::add_node(const EmulatedNode& node) const { check_status(client_.add_node(node)); }
+
 void EmulatorControl::set_faults(const std::vector<Link>& links, const LinkFault& fault) const {
   std::vector<LinkRule> rules;
   for (const auto& [from, to] : links) {

@@ -18,6 +18,7 @@ class EmulatorControl {
   explicit EmulatorControl(const ClusterDirectory& directory);
 
   bool is_serving() const;
+  void add_node(const EmulatedNode& node) const;
   // Replaces the faults of `links`, all at once.
   void set_faults(const std::vector<Link>& links, const LinkFault& fault) const;
   void set_client_fault(const std::string& node_name, const LinkFault& fault) const;

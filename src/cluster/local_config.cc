@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/protocol_table.h"
+#include "model/topology_change.h"
 
 namespace tideline {
 namespace {
@@ -73,7 +74,9 @@ void check_layout_unchanged(const ClusterConfig& config, const LocalClusterOptio
 ClusterConfig make_local_config(const std::filesystem::path& directory, const LocalClusterOptions& options) {
   check_range("the number of nodes per site", options.nodes_per_site, 1, kMaxNodesPerSite);
   check_range("the shard count", options.shard_count, 1, kMaxShardCount);
-  ClusterConfig config{.cluster_id = generate_cluster_id(), .sites = make_default_sites()};
+  ClusterConfig config{.cluster_id = generate_cluster_id(),
+                       .sites = make_default_sites(),
+                       .permitted_sites = {std::string(kAllSites)}};
   config.shard_count = options.shard_count.value_or(config.shard_count);
   check_range<ShardId>("the isolated shard", options.isolated_shard, 0, config.shard_count - 1);
   if (options.leader_site) config.leader_site = config.get_site_id(*options.leader_site);

@@ -74,17 +74,18 @@ bool are_node_ports_free(const NodeConfig& node) {
 }
 
 void assign_free_ports(ClusterConfig& config) {
+  for (NodeConfig& node : config.nodes) assign_free_ports(config, node);
+}
+
+void assign_free_ports(const ClusterConfig& config, NodeConfig& node) {
   std::random_device random;
   std::uniform_int_distribution<int> blocks(kFirstPort / kBlockSize, kEndPort / kBlockSize - 1);
-  for (NodeConfig& node : config.nodes) {
-    for (int attempt = 0; !has_free_block(config, node); ++attempt) {
-      if (attempt == kMaxAttemptCount) {
-        throw std::runtime_error(
-            fmt::format("no free loopback ports from {} to {}", kFirstPort, kEndPort - 1));
-      }
-      if (const int first_port = blocks(random) * kBlockSize; reserve_block(first_port))
-        set_port_block(node, first_port);
+  for (int attempt = 0; !has_free_block(config, node); ++attempt) {
+    if (attempt == kMaxAttemptCount) {
+      throw std::runtime_error(fmt::format("no free loopback ports from {} to {}", kFirstPort, kEndPort - 1));
     }
+    if (const int first_port = blocks(random) * kBlockSize; reserve_block(first_port))
+      set_port_block(node, first_port);
   }
 }
 

@@ -17,5 +17,7 @@ bool are_node_ports_free(const NodeConfig& node);
 // Gives a free block to each node that has no ports or whose ports are taken. No process may run.
 // The advertised peer address is the emulator's.
 void assign_free_ports(ClusterConfig& config);
+// Likewise for one `node` of `config`.
+void assign_free_ports(const ClusterConfig& config, NodeConfig& node);
 
 }  // namespace tideline

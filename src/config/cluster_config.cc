@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "config/units.h"
 #include "config/unknown_name.h"
+#include "model/topology_change.h"
 
 namespace tideline {
 namespace {
@@ -47,6 +48,8 @@ std::vector<Topology::Shard> place_shards(const ClusterConfig& config) {
     }
   }
   for (const auto& [shard, replicas] : config.shard_placements) shards[shard].replicas = replicas;
+  for (ShardId shard = 0; shard < shards.size(); ++shard)
+    shards[shard].home_site = config.get_home_site(shard);
   return shards;
 }
 
@@ -94,7 +97,10 @@ std::vector<NodeId> ClusterConfig::get_site_nodes(SiteId site) const {
   return site_nodes;
 }
 
-SiteId ClusterConfig::get_home_site(ShardId shard) const { return static_cast<SiteId>(shard % sites.size()); }
+SiteId ClusterConfig::get_home_site(ShardId shard) const {
+  return stored_topology ? stored_topology->shards[shard].home_site
+                         : static_cast<SiteId>(shard % sites.size());
+}
 
 Duration ClusterConfig::get_round_trip(SiteId from, SiteId to) const {
   const std::vector<Duration>& round_trips = sites[from].round_trips;
@@ -125,12 +131,25 @@ std::vector<std::string> ClusterConfig::get_client_endpoints(SiteId site) const 
   return endpoints;
 }
 
+std::map<std::string, std::vector<std::string>> ClusterConfig::list_permitted_sites() const {
+  std::map<std::string, std::vector<std::string>> names;
+  for (const SiteConfig& site : sites)
+    names[site.name] = site.permitted_sites.empty() ? permitted_sites : site.permitted_sites;
+  return names;
+}
+
 Topology ClusterConfig::make_topology() const {
+  if (stored_topology) return *stored_topology;
   Topology topology;
   for (const SiteConfig& site : sites) topology.sites.push_back({site.name});
-  for (const NodeConfig& node : nodes) topology.nodes.push_back({node.name, node.site});
+  for (const NodeConfig& node : nodes) {
+    topology.nodes.push_back({node.name, node.site, NodeMembership::kActive, node.peer.advertised.to_string(),
+                              node.client.advertised.to_string()});
+  }
   topology.shards = place_shards(*this);
   topology.routes = make_routes(*this);
+  if (const absl::Status status = permit_sites(topology, list_permitted_sites()); !status.ok())
+    throw ConfigError(std::string(status.message()));
   return topology;
 }
 

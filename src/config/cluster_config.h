@@ -21,7 +21,6 @@ namespace tideline {
 
 constexpr int kConfigFormatVersion = 1;
 constexpr int kMaxShardCount = 4096;
-constexpr int kMaxNodeCount = 1024;
 constexpr int kMaxThreadCount = 256;
 constexpr int kMinDatagramBytes = 1200;
 constexpr int kMaxDatagramBytes = 65'000;
@@ -38,6 +37,8 @@ struct SiteConfig {
   // Indexed by SiteId, and symmetric. Zero within a site and where the file gives none. Only the link
   // emulator and the benchmark use it; servers measure their round trips.
   std::vector<Duration> round_trips;
+  // Replaces ClusterConfig::permitted_sites for the shards whose home is this site, unless it is empty.
+  std::vector<std::string> permitted_sites;
 };
 
 struct Endpoint {
@@ -94,6 +95,11 @@ struct ClusterConfig {
   // The largest UDP payload between nodes, if it differs from the transport's default.
   std::optional<size_t> max_datagram_bytes;
   ProtocolOptions protocol;
+  // The names of the sites that a shard may use, or kAllSites. If it is empty, each shard keeps to the sites
+  // of its first replicas.
+  std::vector<std::string> permitted_sites;
+  // Set by apply_topology. Its ids are then those of `sites` and `nodes`.
+  std::optional<Topology> stored_topology;
 
   std::vector<std::string> get_site_names() const;
   std::vector<std::string> get_node_names() const;
@@ -113,6 +119,9 @@ struct ClusterConfig {
   // Returns the advertised client addresses ("host:port") of the nodes of `site`, then those of the other
   // sites by increasing round trip. Dedicated nodes are omitted.
   std::vector<std::string> get_client_endpoints(SiteId site) const;
+  // Returns the argument of permit_sites.
+  std::map<std::string, std::vector<std::string>> list_permitted_sites() const;
+  // Returns stored_topology, or else that of a new cluster with this file.
   Topology make_topology() const;
 };
 
@@ -127,6 +136,9 @@ std::string format_cluster_config(const ClusterConfig& config);
 // Returns virginia, oregon, frankfurt, tokyo and singapore, with prefixes ("virginia/"), followers and round
 // trips. Each round trip is multiplied by `round_trip_scale`.
 std::vector<SiteConfig> make_default_sites(double round_trip_scale = 1.0);
+
+// Returns an empty string if `name` is valid for a cluster, a site or a node, and otherwise the reason.
+std::string find_name_error(const std::string& name);
 
 // Returns 128 random bits in hexadecimal.
 std::string generate_cluster_id();

@@ -4,10 +4,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "config/protocol_table.h"
 #include "config/table_reader.h"
+#include "model/topology_change.h"
 
 namespace tideline {
 namespace {
@@ -18,9 +20,9 @@ constexpr size_t kMaxNameBytes = 63;
 
 const Names kRootKeys = {
     "format_version", "cluster_id", "shard_count", "leader_site", "tls_directory", "max_datagram_bytes",
-    "resources",      "protocol",   "sites",       "nodes",       "shards"};
+    "resources",      "protocol",   "sites",       "nodes",       "shards",        "permitted_sites"};
 const Names kResourceKeys = {"worker_threads", "frontend_threads", "memory_budget", "log_retention"};
-const Names kSiteKeys = {"name", "prefixes", "followers", "round_trips"};
+const Names kSiteKeys = {"name", "prefixes", "followers", "round_trips", "permitted_sites"};
 const Names kNodeKeys = {"name",           "site",           "peer_address",    "peer_listen",
                          "client_address", "client_listen",  "metrics_address", "metrics_listen",
                          "data_directory", "peer_overrides", "dedicated",       "resources"};
@@ -28,17 +30,9 @@ const Names kShardKeys = {"id", "replicas"};
 
 std::string quote_text(const std::string& text) { return '"' + absl::Utf8SafeCEscape(text) + '"'; }
 
-// Names appear in file names, certificates and metric labels, so their alphabet is restricted.
 std::string read_name(const TableReader& table, std::string_view key) {
   std::string name = table.get_string(key);
-  const bool has_valid_characters = std::ranges::all_of(name, [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_';
-  });
-  if (!has_valid_characters || name.empty() || name.size() > kMaxNameBytes || name[0] == '-') {
-    table.report_error(key, fmt::format("{} is not a valid name; expected 1 to {} ASCII letters, digits, '_' "
-                                        "or '-', not starting with '-'",
-                                        quote_text(name), kMaxNameBytes));
-  }
+  if (const std::string error = find_name_error(name); !error.empty()) table.report_error(key, error);
   return name;
 }
 
@@ -102,6 +96,7 @@ class ConfigReader {
     }
     config_.protocol = read_protocol_table(root_);
     read_sites();
+    config_.permitted_sites = read_permitted_sites(root_);
     if (root_.has_key("leader_site")) config_.leader_site = root_.get_name_index("leader_site", site_names_);
     read_nodes();
     for (const TableReader& table : root_.get_tables("shards", kShardKeys)) read_placement(table);
@@ -132,7 +127,21 @@ class ConfigReader {
       read_prefixes(site);
       read_followers(site);
       read_round_trips(site);
+      config_.sites[site].permitted_sites = read_permitted_sites(site_tables_[site]);
     }
+  }
+
+  Names read_permitted_sites(const TableReader& table) const {
+    if (!table.has_key("permitted_sites")) return {};
+    Names names = table.get_strings("permitted_sites");
+    if (names == Names{std::string(kAllSites)}) return names;
+    const std::vector<size_t> sites = table.get_name_indexes("permitted_sites", site_names_);
+    if (const size_t count = std::set(sites.begin(), sites.end()).size(); count < kReplicaCount) {
+      table.report_error("permitted_sites",
+                         fmt::format("expected at least {} different sites, or [\"{}\"] for all; found {}",
+                                     kReplicaCount, kAllSites, count));
+    }
+    return names;
   }
 
   void read_prefixes(SiteId site) {
@@ -273,6 +282,17 @@ class ConfigReader {
 };
 
 }  // namespace
+
+// Names appear in file names, certificates and metric labels, so their alphabet is restricted.
+std::string find_name_error(const std::string& name) {
+  const bool has_valid_characters = std::ranges::all_of(name, [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_';
+  });
+  if (has_valid_characters && !name.empty() && name.size() <= kMaxNameBytes && name[0] != '-') return {};
+  return fmt::format(
+      "{} is not a valid name; expected 1 to {} ASCII letters, digits, '_' or '-', not starting with '-'",
+      quote_text(name), kMaxNameBytes);
+}
 
 ClusterConfig read_cluster_config(const std::filesystem::path& file) {
   return ConfigReader(read_toml_file(file), file).read_config();

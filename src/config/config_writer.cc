@@ -46,6 +46,7 @@ std::string format_site(const ClusterConfig& config, SiteId id) {
   for (const SiteId follower : site.followers) followers.push_back(config.sites[follower].name);
   std::string text = "\n[[sites]]\n" + format_entry("name", site.name) +
                      format_entry("prefixes", site.prefixes) + format_entry("followers", followers);
+  if (!site.permitted_sites.empty()) text += format_entry("permitted_sites", site.permitted_sites);
   for (SiteId other = id + 1; other < config.sites.size(); ++other) {
     const Duration round_trip = config.get_round_trip(id, other);
     if (round_trip == Duration::zero()) continue;
@@ -74,6 +75,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
   std::string text = fmt::format("format_version = {}\n{}shard_count = {}\n", kConfigFormatVersion,
                                  format_entry("cluster_id", config.cluster_id), config.shard_count);
   if (config.leader_site) text += format_entry("leader_site", config.sites[*config.leader_site].name);
+  if (!config.permitted_sites.empty()) text += format_entry("permitted_sites", config.permitted_sites);
   if (!config.tls_directory.empty()) text += format_entry("tls_directory", config.tls_directory.string());
   if (config.max_datagram_bytes) text += fmt::format("max_datagram_bytes = {}\n", *config.max_datagram_bytes);
   const NodeResources defaults = config.nodes.empty() ? NodeResources{} : config.nodes[0].resources;

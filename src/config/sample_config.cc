@@ -1,6 +1,7 @@
 #include "config/sample_config.h"
 
 #include "config/cluster_config.h"
+#include "model/topology_change.h"
 
 namespace tideline {
 namespace {
@@ -12,14 +13,15 @@ constexpr char kIntroduction[] =
 #
 # For real hosts, replace the addresses and add, above the first table:
 #   tls_directory = "/etc/tideline/tls"
-# The cluster id, the shard count, the sites and the nodes' names and order are fixed by `tideline init`.
+# `tideline init` fixes the cluster id, the shard count and the prefixes. `tideline add-node` adds nodes and sites.
 
 )";
 
 }  // namespace
 
 std::string format_sample_config(const std::string& cluster_id) {
-  ClusterConfig config{.cluster_id = cluster_id, .sites = make_default_sites()};
+  ClusterConfig config{
+      .cluster_id = cluster_id, .sites = make_default_sites(), .permitted_sites = {std::string(kAllSites)}};
   for (SiteId site = 0; site < config.sites.size(); ++site) {
     const auto make_endpoint = [&](int offset) {
       const Address address{.port = static_cast<uint16_t>(kFirstPort + kPortsPerNode * site + offset)};

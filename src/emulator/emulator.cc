@@ -10,6 +10,7 @@
 #include "emulator/control_socket.h"
 #include "emulator/forwarder.h"
 #include "emulator/json_format.h"
+#include "model/ids.h"
 
 namespace tideline::emulator {
 namespace {
@@ -34,17 +35,17 @@ absl::StatusOr<Destination> make_destination(const EmulatorOptions& options, siz
   auto socket = net::UdpSocket::bind_address(*address);
   if (!socket.ok()) return socket.status();
   Destination destination{node_index, *std::move(socket)};
-  const size_t node_count = options.nodes.size();
-  for (size_t sender = 0; sender < node_count; ++sender) {
-    destination.links.emplace_back((options.random_seed * node_count + node_index) * node_count + sender);
-  }
+  destination.create_links(options);
   return destination;
 }
 
 class UdpEmulator final : public Emulator {
  public:
   UdpEmulator(EmulatorOptions options, FileDescriptor control_socket)
-      : options_(std::move(options)), control_socket_(std::move(control_socket)) {}
+      : options_(std::move(options)), control_socket_(std::move(control_socket)) {
+    // The client proxies refer to the elements.
+    options_.nodes.reserve(kMaxNodeCount);
+  }
 
   ~UdpEmulator() override {
     control_thread_.request_stop();
@@ -71,7 +72,7 @@ class UdpEmulator final : public Emulator {
     raise_descriptor_limit();
     auto client_proxy = ClientProxy::create_proxy(options_.nodes);
     if (!client_proxy.ok()) return client_proxy.status();
-    client_proxy_ = *std::move(client_proxy);
+    client_proxies_.push_back(*std::move(client_proxy));
     poller_.add_descriptor(control_socket_.get_descriptor());
     control_thread_ = std::jthread([this](const std::stop_token& stop) { run_control_loop(stop); });
     return absl::OkStatus();
@@ -93,12 +94,37 @@ class UdpEmulator final : public Emulator {
     const json request = parse_versioned_json(text);
     const std::string command = request.at("command");
     if (command == "list") return absl::OkStatus();
+    if (command == "add_node") return add_node(request.at("node"));
     if (command == "set") return set_rules(request.at("rules"));
     if (command == "remove") return remove_rule(request.at("name"));
     if (command == "reset") return replace_rules({});
     return absl::InvalidArgumentError(fmt::format("unknown command \"{}\"", absl::CHexEscape(command)));
   } catch (const std::exception& error) {
     return absl::InvalidArgumentError(fmt::format("invalid control request: {}", error.what()));
+  }
+
+  absl::Status add_node(const EmulatedNode& node) {
+    std::vector<EmulatedNode>& nodes = options_.nodes;
+    if (std::ranges::count(nodes, node.name, &EmulatedNode::name) > 0) return absl::OkStatus();
+    if (nodes.size() >= kMaxNodeCount || forwarders_.empty())
+      return absl::FailedPreconditionError(fmt::format("cannot add a node to {} nodes", nodes.size()));
+    const auto listen_address = resolve_loopback_address(node.listen_address);
+    if (!listen_address.ok()) return listen_address.status();
+    nodes.push_back(node);
+    auto destination = make_destination(options_, nodes.size() - 1);
+    auto client_proxy =
+        destination.ok() ? ClientProxy::create_proxy({&nodes.back(), 1}) : destination.status();
+    if (!client_proxy.ok()) {
+      nodes.pop_back();
+      return client_proxy.status();
+    }
+    client_proxies_.push_back(*std::move(client_proxy));
+    const size_t owner_index = (nodes.size() - 1) % forwarders_.size();
+    forwarders_[owner_index]->add_node(*listen_address, *std::move(destination));
+    for (size_t index = 0; index < forwarders_.size(); ++index) {
+      if (index != owner_index) forwarders_[index]->add_node(*listen_address, std::nullopt);
+    }
+    return replace_rules(rules_);
   }
 
   static size_t erase_rule(std::vector<LinkRule>& rules, const std::string& name) {
@@ -129,15 +155,16 @@ class UdpEmulator final : public Emulator {
     rules_ = rules;
     rules.insert(rules.end(), options_.base_rules.begin(), options_.base_rules.end());
     for (const std::unique_ptr<Forwarder>& forwarder : forwarders_) forwarder->apply_rules(rules);
-    client_proxy_->apply_rules(rules);
+    for (const std::unique_ptr<ClientProxy>& proxy : client_proxies_) proxy->apply_rules(rules);
     return absl::OkStatus();
   }
 
-  const EmulatorOptions options_;
+  // Only the control thread uses it after the start.
+  EmulatorOptions options_;
   const FileDescriptor control_socket_;
   net::Poller poller_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
-  std::unique_ptr<ClientProxy> client_proxy_;
+  std::vector<std::unique_ptr<ClientProxy>> client_proxies_;
   std::vector<LinkRule> rules_;
   std::jthread control_thread_;
 };

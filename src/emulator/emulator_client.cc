@@ -23,6 +23,10 @@ absl::StatusOr<std::vector<LinkRule>> call_emulator(const std::filesystem::path&
 
 }  // namespace
 
+absl::Status EmulatorClient::add_node(const EmulatedNode& node) const {
+  return call_emulator(control_socket_, {{"command", "add_node"}, {"node", node}}).status();
+}
+
 absl::Status EmulatorClient::set_rule(const LinkRule& rule) const { return set_rules({rule}); }
 
 absl::Status EmulatorClient::set_rules(const std::vector<LinkRule>& rules) const {

@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "emulator/link_rule.h"
+#include "emulator/emulator.h"
 
 namespace tideline {
 
@@ -18,6 +18,8 @@ class EmulatorClient {
   explicit EmulatorClient(std::filesystem::path control_socket)
       : control_socket_(std::move(control_socket)) {}
 
+  // Starts to forward the datagrams of one more node, unless it has a node of that name.
+  absl::Status add_node(const EmulatedNode& node) const;
   absl::Status set_rule(const LinkRule& rule) const;
   // Sets all of the rules at once, or none if one is invalid.
   absl::Status set_rules(const std::vector<LinkRule>& rules) const;

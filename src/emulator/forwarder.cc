@@ -20,11 +20,17 @@ constexpr Duration kMaxQueueTime = std::chrono::milliseconds(20);
 
 }  // namespace
 
+void Destination::create_links(const EmulatorOptions& options) {
+  const size_t node_count = options.nodes.size();
+  for (size_t sender = links.size(); sender < node_count; ++sender)
+    links.emplace_back((options.random_seed * node_count + node_index) * node_count + sender);
+}
+
 Forwarder::Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddress> listen_addresses,
                      std::vector<Destination> destinations)
     : options_(options),
-      listen_addresses_(std::move(listen_addresses)),
       poller_(kBatchPeriod),
+      listen_addresses_(std::move(listen_addresses)),
       destinations_(std::move(destinations)) {
   for (Destination& destination : destinations_) {
     poller_.add_descriptor(destination.proxy_socket.get_descriptor());
@@ -37,6 +43,16 @@ Forwarder::Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddr
 Forwarder::~Forwarder() {
   thread_.request_stop();
   poller_.wake_thread();
+}
+
+void Forwarder::add_node(const net::SocketAddress& listen_address, std::optional<Destination> destination) {
+  const std::lock_guard lock(mutex_);
+  listen_addresses_.push_back(listen_address);
+  if (destination) {
+    poller_.add_descriptor(destination->proxy_socket.get_descriptor());
+    destinations_.push_back(*std::move(destination));
+  }
+  for (Destination& entry : destinations_) entry.create_links(options_);
 }
 
 void Forwarder::apply_rules(std::span<const LinkRule> rules) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct Destination {
   net::UdpSocket proxy_socket;
   // Indexed by sender.
   std::vector<EmulatedLink> links;
+
+  // Creates the links from the nodes of `options` that it has none for.
+  void create_links(const EmulatorOptions& options);
 };
 
 class Forwarder {
@@ -25,6 +29,9 @@ class Forwarder {
             std::vector<Destination> destinations);
   ~Forwarder();
 
+  // Thread-safe. The node is the last of options.nodes. The forwarder delivers to it if it gets its
+  // `destination`. Its links have no conditions until apply_rules.
+  void add_node(const net::SocketAddress& listen_address, std::optional<Destination> destination);
   // Thread-safe. `rules` replace all others, including the base rules.
   void apply_rules(std::span<const LinkRule> rules);
 
@@ -37,10 +44,10 @@ class Forwarder {
   Time deliver_batches(Destination& destination, Time now);
 
   const EmulatorOptions& options_;
-  const std::vector<net::SocketAddress> listen_addresses_;
   net::Poller poller_;
-  // Guards the next two members.
+  // Guards the next three members.
   std::mutex mutex_;
+  std::vector<net::SocketAddress> listen_addresses_;
   // At most the lowest delay of a link.
   Duration unpolled_duration_{0};
   std::vector<Destination> destinations_;

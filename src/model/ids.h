@@ -17,6 +17,8 @@ using Term = uint32_t;
 using EpochIndex = uint64_t;
 
 constexpr NodeId kNoNode = UINT16_MAX;
+// Removed nodes count too, because they keep their ids.
+constexpr int kMaxNodeCount = 1024;
 constexpr int kReplicaCount = 3;
 
 }  // namespace tideline

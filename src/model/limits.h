@@ -8,6 +8,11 @@
 namespace tideline {
 
 constexpr size_t kMaxPartitionBytes = 1024;
+// The cluster keeps its own rows in a longer partition, which no client can name. Shard 0 has it, and sums,
+// exports and the feed skip it.
+constexpr bool is_system_partition(std::string_view partition) {
+  return partition.size() > kMaxPartitionBytes;
+}
 // A stamped put appends this many bytes to its item: a commit stamp and a two-byte operation index.
 constexpr size_t kStampSuffixBytes = 16;
 constexpr size_t kMaxStampedPrefixBytes = 1024;

@@ -4,14 +4,40 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "model/limits.h"
 
 namespace tideline {
+namespace {
+
+bool has_valid_ids(const Topology& topology) {
+  const auto is_site = [&](SiteId site) { return site < topology.sites.size(); };
+  const auto is_node = [&](NodeId node) { return topology.has_node(node); };
+  const auto is_shard = [&](ShardId shard) { return shard < topology.shards.size(); };
+  const auto is_valid_shard = [&](const Topology::Shard& shard) {
+    return std::ranges::all_of(shard.replicas, is_node) && is_site(shard.home_site) &&
+           std::ranges::all_of(shard.permitted_sites, is_site);
+  };
+  const auto is_valid_route = [&](const Topology::Route& route) {
+    return !route.shards.empty() && std::ranges::all_of(route.shards, is_shard);
+  };
+  return topology.nodes.size() <= kMaxNodeCount && !topology.shards.empty() &&
+         std::ranges::all_of(topology.nodes, is_site, &Topology::Node::site) &&
+         std::ranges::all_of(topology.shards, is_valid_shard) &&
+         std::ranges::all_of(topology.routes, is_valid_route);
+}
+
+}  // namespace
+
+bool Topology::Shard::may_use_site(SiteId site) const {
+  return permitted_sites.empty() || std::ranges::count(permitted_sites, site) > 0;
+}
 
 ShardId Topology::find_shard(std::string_view partition) const {
   return find_shard(partition, hash_bytes(partition));
 }
 
 ShardId Topology::find_shard(std::string_view partition, uint64_t partition_hash) const {
+  if (is_system_partition(partition)) return 0;
   const Route* match = nullptr;
   for (const Route& route : routes) {
     const bool is_longer = match == nullptr || route.prefix.size() > match->prefix.size();
@@ -19,6 +45,17 @@ ShardId Topology::find_shard(std::string_view partition, uint64_t partition_hash
   }
   if (match == nullptr) return static_cast<ShardId>(partition_hash % shards.size());
   return match->shards[partition_hash % match->shards.size()];
+}
+
+NodeId Topology::find_node(std::string_view name) const {
+  const auto node = std::ranges::find(nodes, name, &Node::name);
+  return node == nodes.end() ? kNoNode : static_cast<NodeId>(node - nodes.begin());
+}
+
+std::optional<SiteId> Topology::find_site(std::string_view name) const {
+  const auto site = std::ranges::find(sites, name, &Site::name);
+  if (site == sites.end()) return std::nullopt;
+  return static_cast<SiteId>(site - sites.begin());
 }
 
 int Topology::find_replica_index(ShardId shard, NodeId node) const {
@@ -45,6 +82,7 @@ std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) co
 }
 
 uint64_t Topology::compute_fingerprint() const {
+  if (original_fingerprint != 0) return original_fingerprint;
   std::string bytes = encode(nodes.size(), shards.size());
   for (const Node& node : nodes) append_encoded(bytes, node.name, node.site);
   for (const Shard& shard : shards) {
@@ -52,6 +90,27 @@ uint64_t Topology::compute_fingerprint() const {
   }
   for (const Route& route : routes) append_encoded(bytes, route.prefix, route.shards);
   return hash_bytes(bytes);
+}
+
+bool Topology::is_successor_of(const Topology& earlier) const {
+  const auto is_same_node = [](const Node& before, const Node& after) {
+    return before.name == after.name && before.site == after.site && before.membership <= after.membership;
+  };
+  return version > earlier.version && cluster_version >= earlier.cluster_version &&
+         compute_fingerprint() == earlier.compute_fingerprint() && shards.size() == earlier.shards.size() &&
+         std::ranges::mismatch(earlier.sites, sites).in1 == earlier.sites.end() &&
+         std::ranges::mismatch(earlier.nodes, nodes, is_same_node).in1 == earlier.nodes.end();
+}
+
+std::optional<Topology> decode_topology(std::string_view bytes) {
+  Topology topology;
+  if (!decode(bytes, topology) || !has_valid_ids(topology)) return std::nullopt;
+  return topology;
+}
+
+std::string_view get_membership_name(NodeMembership membership) {
+  constexpr std::array kNames = {"joining", "active", "leaving", "removed"};
+  return kNames.at(static_cast<size_t>(membership));
 }
 
 }  // namespace tideline

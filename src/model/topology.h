@@ -1,31 +1,72 @@
-// The sites, nodes and shards of a cluster. Every node has the same topology.
+// The sites, nodes and shards of a cluster. The cluster file gives the first version, and shard 0 stores the
+// later ones. Sites and nodes are only appended, so an id or a name never changes its meaning.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "model/ids.h"
 
 namespace tideline {
 
+// A node passes through the states in this order, and may skip some. Those of a new cluster begin as kActive.
+enum class NodeMembership : uint8_t {
+  // It is registered, and has not yet reached the cluster.
+  kJoining,
+  kActive,
+  // It has no replica, and stops when it learns this state.
+  kLeaving,
+  // Peers refuse it.
+  kRemoved,
+  kLast = kRemoved,
+};
+
 struct Topology {
   struct Site {
     std::string name;
+
+    bool operator==(const Site&) const = default;
+    TIDELINE_FIELDS(name)
   };
   struct Node {
     std::string name;
     SiteId site = 0;
+    NodeMembership membership = NodeMembership::kActive;
+    // "host:port". An entry for the node in a cluster file overrides them.
+    std::string peer_address;
+    std::string client_address;
+
+    bool is_active() const { return membership == NodeMembership::kActive; }
+    bool is_removed() const { return membership == NodeMembership::kRemoved; }
+    bool operator==(const Node&) const = default;
+    TIDELINE_FIELDS(name, site, membership, peer_address, client_address)
   };
   struct Shard {
     // Nodes at three different sites. The leader prefers the first.
     std::array<NodeId, kReplicaCount> replicas{};
+    // The site whose prefixes map to the shard.
+    SiteId home_site = 0;
+    // The sites that may store its data, in ascending order. Empty permits all, also those added later.
+    std::vector<SiteId> permitted_sites;
+
+    bool may_use_site(SiteId site) const;
+    bool operator==(const Shard&) const = default;
+    void visit_fields(auto& visit) {
+      for (NodeId& node : replicas) visit(node);
+      visit(home_site, permitted_sites);
+    }
   };
   // Partitions that start with `prefix` are hashed over `shards`.
   struct Route {
     std::string prefix;
     std::vector<ShardId> shards;
+
+    bool operator==(const Route&) const = default;
+    TIDELINE_FIELDS(prefix, shards)
   };
 
   std::vector<Site> sites;
@@ -33,19 +74,45 @@ struct Topology {
   std::vector<Shard> shards;
   // The longest matching prefix applies. A partition that matches none is hashed over all shards.
   std::vector<Route> routes;
+  // Each change adds 1. It is 0 in a topology that is derived from a cluster file, and 1 after `init`.
+  uint64_t version = 0;
+  ClusterVersion cluster_version = kOldestClusterVersion;
+  // compute_fingerprint of the first version, if this is a later one.
+  uint64_t original_fingerprint = 0;
 
   ShardId find_shard(std::string_view partition) const;
   // `partition_hash` is hash_bytes(partition).
   ShardId find_shard(std::string_view partition, uint64_t partition_hash) const;
+  // Returns kNoNode if no node has or had that name.
+  NodeId find_node(std::string_view name) const;
+  std::optional<SiteId> find_site(std::string_view name) const;
   // Returns the index of `node` in the replicas of `shard`, or -1.
   int find_replica_index(ShardId shard, NodeId node) const;
   size_t count_replicas(NodeId node) const;
+  // True if `node` exists and is not removed.
+  bool has_node(NodeId node) const { return node < nodes.size() && !nodes[node].is_removed(); }
   // Returns the worker of `node` for each shard: the owner of its replica, or else the preferred gateway.
   // Home shards are spread first, because leaders do most of the work.
   std::vector<uint16_t> assign_workers(NodeId node, int worker_count) const;
-  // Returns a hash of what peers and stored data must agree on: node ids, the placement of replicas and the
-  // mapping of partitions.
+  // Returns a hash of what peers and stored data must agree on: the node ids, the placement of replicas and
+  // the mapping of partitions in the first version. All versions of a topology have the same.
   uint64_t compute_fingerprint() const;
+  // True if this can be a later version of `earlier`: it keeps its fingerprint and all of its ids.
+  bool is_successor_of(const Topology& earlier) const;
+
+  bool operator==(const Topology&) const = default;
+  // The cluster version comes first in every encoding, and selects that of the other fields.
+  void visit_fields(auto& visit) {
+    visit(cluster_version);
+    visit.set_version(cluster_version);
+    visit(version, original_fingerprint, sites, nodes, shards, routes);
+  }
 };
+
+// Returns none if `bytes` is malformed, or if an id in it is out of range.
+std::optional<Topology> decode_topology(std::string_view bytes);
+
+// Returns "joining", "active", "leaving" or "removed".
+std::string_view get_membership_name(NodeMembership membership);
 
 }  // namespace tideline

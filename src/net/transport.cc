@@ -51,7 +51,7 @@ absl::StatusOr<std::vector<SocketAddress>> resolve_peer_addresses(const Transpor
                                                                   const SocketAddress& listen_address) {
   std::vector<SocketAddress> addresses(options.nodes.size());
   for (size_t peer = 0; peer < addresses.size(); ++peer) {
-    if (peer == options.node) continue;
+    if (peer == options.node || options.nodes[peer].is_removed) continue;
     const absl::StatusOr<SocketAddress> address = SocketAddress::resolve_address(
         options.nodes[peer].address, listen_address.get_family(), listen_address.is_dual_stack());
     if (absl::IsInvalidArgument(address.status())) return address.status();
@@ -95,11 +95,7 @@ class UdpTransport final : public Transport {
     absl::StatusOr<KeyExchangeFactory> factory = make_key_exchange_factory(options_);
     if (!factory.ok()) return factory.status();
     make_key_exchange_ = *std::move(factory);
-    links_.resize(options_.nodes.size());
-    for (size_t peer = 0; peer < links_.size(); ++peer) {
-      if (peer != options_.node)
-        links_[peer] = std::make_unique<PeerLink>(options_, peer, make_key_exchange_, hello_limiter_);
-    }
+    create_links();
     poller_.add_descriptor(socket_.get_descriptor());
     resolver_thread_ = std::jthread([this] { run_resolver(); });
     socket_thread_ = std::jthread([this] { run_socket_loop(); });
@@ -117,6 +113,30 @@ class UdpTransport final : public Transport {
     if (lock.owns_lock()) send_frames();
   }
 
+  void update_cluster(std::vector<TransportNode> nodes, ClusterVersion active_version) override {
+    std::unique_lock lock(mutex_);
+    const std::vector<TransportNode> previous_nodes = update_ ? update_->nodes : options_.nodes;
+    lock.unlock();
+    const SocketAddress local_address = socket_.get_local_address();
+    std::vector<std::pair<size_t, SocketAddress>> new_addresses;
+    for (size_t peer = 0; peer < nodes.size(); ++peer) {
+      if (peer < previous_nodes.size() && nodes[peer].address == previous_nodes[peer].address) continue;
+      const absl::StatusOr<SocketAddress> address = SocketAddress::resolve_address(
+          nodes[peer].address, local_address.get_family(), local_address.is_dual_stack());
+      if (!address.ok())
+        spdlog::warn("peer {}: {}", nodes[peer].name, std::string(address.status().message()));
+      new_addresses.emplace_back(peer, address.value_or(SocketAddress()));
+    }
+    lock.lock();
+    addresses_.resize(nodes.size());
+    statistics_.resize(nodes.size());
+    for (const auto& [peer, address] : new_addresses) addresses_[peer] = address;
+    update_ = {std::move(nodes), active_version};
+    has_update_ = true;
+    lock.unlock();
+    wake_thread();
+  }
+
   std::vector<PeerStatistics> get_statistics() const override {
     const std::lock_guard lock(mutex_);
     return statistics_;
@@ -124,6 +144,33 @@ class UdpTransport final : public Transport {
 
  private:
   enum class ThreadState : uint8_t { kRunning, kSignaled, kWaiting };
+
+  struct ClusterUpdate {
+    std::vector<TransportNode> nodes;
+    ClusterVersion active_version = 0;
+  };
+
+  void create_links() {
+    links_.resize(options_.nodes.size());
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      if (peer != options_.node && !links_[peer])
+        links_[peer] = std::make_unique<PeerLink>(options_, peer, make_key_exchange_, hello_limiter_);
+    }
+  }
+
+  void apply_update() {
+    const std::lock_guard lock(mutex_);
+    has_update_ = false;
+    ClusterUpdate update = std::exchange(update_, std::nullopt).value();
+    for (size_t peer = 0; peer < links_.size(); ++peer) {
+      // This ends the session of a removed node.
+      if (update.nodes[peer].is_removed != options_.nodes[peer].is_removed) links_[peer].reset();
+    }
+    options_.nodes = std::move(update.nodes);
+    options_.versions.active = update.active_version;
+    destinations_ = addresses_;
+    create_links();
+  }
 
   PeerLink* find_link(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
 
@@ -169,10 +216,11 @@ class UdpTransport final : public Transport {
 
   // Returns when a link next has something to send.
   Time write_datagrams(Time now) {
+    if (has_update_) apply_update();
     for (OutgoingFrame& frame : collected_frames_) {
       PeerLink* link = find_link(frame.receiver);
       TIDELINE_CHECK(link != nullptr);
-      link->queue_frame(std::move(frame), now);
+      if (!options_.nodes[frame.receiver].is_removed) link->queue_frame(std::move(frame), now);
     }
     collected_frames_.clear();
     Time next_write_time = Time::max();
@@ -187,7 +235,7 @@ class UdpTransport final : public Transport {
 
   void record_send_error(const SocketAddress& address, int error) {
     for (size_t peer = 0; peer < links_.size(); ++peer) {
-      if (destinations_[peer] == address)
+      if (links_[peer] && destinations_[peer] == address)
         links_[peer]->record_send_error(address, error, read_monotonic_clock());
     }
   }
@@ -225,23 +273,26 @@ class UdpTransport final : public Transport {
     while (!stop_condition_.wait_for(lock, kResolutionInterval, [&] { return is_stopping_; })) {
       // A peer whose name has addresses of both families may listen on either.
       prefers_ipv4 = local_address.is_dual_stack() && !prefers_ipv4;
-      for (size_t peer = 0; peer < links_.size() && !is_stopping_; ++peer) {
-        if (!links_[peer] || statistics_[peer].is_connected) continue;
+      for (size_t peer = 0; peer < options_.nodes.size() && !is_stopping_; ++peer) {
+        const TransportNode node = options_.nodes[peer];
+        if (peer == options_.node || node.is_removed || statistics_[peer].is_connected) continue;
         lock.unlock();
-        const absl::StatusOr<SocketAddress> address = SocketAddress::resolve_address(
-            options_.nodes[peer].address, local_address.get_family(), prefers_ipv4);
+        const absl::StatusOr<SocketAddress> address =
+            SocketAddress::resolve_address(node.address, local_address.get_family(), prefers_ipv4);
         lock.lock();
         if (address.ok() && !statistics_[peer].is_connected) addresses_[peer] = *address;
       }
     }
   }
 
-  const TransportOptions options_;
+  // A change needs both mutexes.
+  TransportOptions options_;
   const FrameHandler handle_frames_;
   const FrameSource collect_frames_;
   KeyExchangeFactory make_key_exchange_;
   Poller poller_{kTransportBatchPeriod};
   std::atomic<ThreadState> thread_state_ = ThreadState::kRunning;
+  std::atomic<bool> has_update_ = false;
 
   // Guards the members up to the next blank line. The socket thread releases it only while it sleeps until a
   // poll. links_ is indexed by NodeId, and null for this node.
@@ -262,6 +313,7 @@ class UdpTransport final : public Transport {
   std::condition_variable stop_condition_;
   std::vector<SocketAddress> addresses_;
   std::vector<PeerStatistics> statistics_;
+  std::optional<ClusterUpdate> update_;
   bool is_stopping_ = false;
 
   std::jthread resolver_thread_;

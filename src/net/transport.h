@@ -27,6 +27,8 @@ struct TransportNode {
   std::string name;
   // HOST:PORT that other nodes send to: the node's listen address, or its proxy address in the emulator.
   std::string address;
+  // The transport sends it nothing, and refuses its handshakes.
+  bool is_removed = false;
 };
 
 // The transport's thread counts as busy while its events are less than this far apart.
@@ -115,8 +117,9 @@ struct PeerStatistics {
   std::string refusal_cause;
 };
 
-// All methods are thread-safe, and all but flush_frames may be called from the callbacks. The destructor
-// stops the transport's thread, so neither function of create_transport is called after it returns.
+// All methods are thread-safe, and all but flush_frames and update_cluster may be called from the callbacks.
+// The destructor stops the transport's thread, so neither function of create_transport is called after it
+// returns.
 class Transport {
  public:
   // Runs on the transport's only thread and must not block. It may move from the frames.
@@ -138,6 +141,9 @@ class Transport {
   // If the busy thread is sleeping until its next poll, calls the FrameSource and sends the frames on the
   // calling thread. It never waits for the transport's thread, and does not replace wake_thread.
   virtual void flush_frames() = 0;
+  // Replaces TransportOptions::nodes, of which `nodes` keeps all ids and names, and the active version. Later
+  // frames may be for the new nodes. It resolves their host names, so the callbacks must not call it.
+  virtual void update_cluster(std::vector<TransportNode> nodes, ClusterVersion active_version) = 0;
   // Indexed by NodeId.
   virtual std::vector<PeerStatistics> get_statistics() const = 0;
 };

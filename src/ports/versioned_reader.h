@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/limits.h"
 #include "model/value.h"
 #include "ports/row_access.h"
 
@@ -41,7 +42,8 @@ struct PageRequest {
   size_t max_bytes = 1;
 
   bool matches_row(std::string_view row_partition, std::string_view row_item) const {
-    return row_partition.starts_with(partition_prefix) && (!item || *item == row_item);
+    return row_partition.starts_with(partition_prefix) && !is_system_partition(row_partition) &&
+           (!item || *item == row_item);
   }
 };
 

@@ -38,6 +38,8 @@ class Worker::State {
   }
 
   void receive_packet(NodeId sender, std::string_view packet) {
+    // The host may learn of a new node before this worker does.
+    if (!services.topology.has_node(sender)) return;
     for (Decoder messages(packet); !messages.is_empty();) {
       std::string_view bytes;
       if (!messages.read(bytes) || !receive_message(sender, bytes)) ++services.counters.malformed_messages;
@@ -121,7 +123,10 @@ class Worker::State {
     Envelope envelope;
     const ClusterVersions& versions = services.outbox.get_versions();
     if (!decoder.read(envelope) || !versions.is_supported(envelope.version)) return false;
-    services.outbox.adopt_version(envelope.version);
+    if (envelope.version > versions.active) [[unlikely]] {
+      host_.save_cluster_version(envelope.version);
+      services.outbox.adopt_version(envelope.version);
+    }
     if (is_relayed_ && envelope.get_schema().relay == Relay::kNever) return false;
     if (!services.outbox.is_for_this_worker(envelope)) return true;
     std::string_view fields = decoder.get_remainder();
@@ -276,7 +281,8 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const RelayedPacket& relayed) {
-    if (std::max(relayed.source, relayed.destination) >= services.topology.nodes.size()) return false;
+    if (std::max(relayed.source, relayed.destination) >= kMaxNodeCount) return false;
+    if (!services.topology.has_node(relayed.destination)) return true;
     if (relayed.destination == services.node) {
       is_relayed_ = true;
       receive_packet(relayed.source, relayed.packet);
@@ -444,6 +450,8 @@ void Worker::record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_st
 void Worker::receive_packet(NodeId sender, std::string_view packet) {
   state_->receive_packet(sender, packet);
 }
+
+void Worker::set_topology(const Topology& topology) { state_->services.set_topology(topology); }
 
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
   state_->services.cluster_view.set_links(links);

@@ -29,7 +29,7 @@ class Replica;
 
 class Worker {
  public:
-  // The topology, `host`, `log` and the stores must outlive the worker.
+  // `host`, `log` and the stores must outlive the worker.
   Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vector<ReplicaDisk> disks, Time now);
   ~Worker();
 
@@ -50,6 +50,8 @@ class Worker {
   void record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_store_bytes);
   // Every worker of a node receives every packet for that node, and picks its own messages.
   void receive_packet(NodeId sender, std::string_view packet);
+  // `topology` is a successor of the present one, and the node has saved it.
+  void set_topology(const Topology& topology);
   // `links` is indexed by NodeId.
   void set_links(std::span<const LinkState> links, const ClusterClock& clock);
   // Polls the log and the stores, runs timers, seals epochs and sends packets. Returns the next deadline.

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/shared_packet.h"
 #include "model/answer.h"
 #include "model/ids.h"
@@ -35,6 +36,9 @@ class WorkerHost {
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
   // Reports a rare event of one replica, such as "became leader", for the operator's log.
   virtual void report_event(ShardId shard, Term term, std::string_view event) = 0;
+  // A peer has switched to `version`. Returns once the node's disk records it, since the worker may then
+  // store data in its formats.
+  virtual void save_cluster_version(ClusterVersion /*version*/) {}
   // Ends the process with the error `reason`. No later output of the worker may leave it.
   virtual void stop_node(std::string_view reason) = 0;
 };

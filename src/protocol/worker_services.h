@@ -27,11 +27,23 @@ struct WorkerServices {
                     tracker,  heartbeat_delay, is_stopping, clock,        random,
                     log,      outbox,          host,        *memory,      counters},
         commit{topology, options, node, clock, cluster_view, tracker, router, outbox, counters},
-        admission{topology, options, clock, disk_space, outbox, *memory} {}
+        admission{topology, options, clock, disk_space, outbox, *memory} {
+    outbox.set_nodes(topology);
+  }
   WorkerServices(const WorkerServices&) = delete;
   WorkerServices& operator=(const WorkerServices&) = delete;
 
-  const Topology& topology;
+  void set_topology(const Topology& next) {
+    topology = next;
+    disk_space.set_node_count(topology.nodes.size());
+    cluster_view.set_node_count(topology.nodes.size());
+    outbox.set_nodes(topology);
+    outbox.adopt_version(topology.cluster_version);
+  }
+
+  // The worker's own copy, so that the contexts can refer to it across changes. A reference to one of its
+  // elements must not outlast an iteration.
+  Topology topology;
   const ProtocolOptions options;
   const NodeId node;
   const std::shared_ptr<NodeMemory> memory;

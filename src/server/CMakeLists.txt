@@ -1,7 +1,8 @@
 find_package(prometheus-cpp REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
 add_component(server tideline_config tideline_net tideline_protocol tideline_storage tideline_migration
-              tideline_proto tideline_health_proto tideline_replica_proto gRPC::grpc++_reflection prometheus-cpp::core spdlog::spdlog)
+              tideline_proto tideline_health_proto tideline_replica_proto tideline_topology_proto
+              gRPC::grpc++_reflection prometheus-cpp::core spdlog::spdlog)
 target_compile_definitions(tideline_server PRIVATE TIDELINE_VERSION="${PROJECT_VERSION}")
 
 # Batches are allocated on one thread and freed on another, which glibc's allocator handles poorly.

@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstring>
@@ -15,6 +16,7 @@
 #include "server/runtime/process_allocator.h"
 #include "server/stop_delay.h"
 #include "server/stop_signals.h"
+#include "server/topology/node_setup.h"
 
 namespace tideline {
 namespace {
@@ -70,7 +72,11 @@ absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config
   if (absl::Status status = check_listen_addresses(config, options); !status.ok()) return status;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  auto server = std::make_unique<NodeServer>(config, std::move(options));
+  const absl::StatusOr<NodeSetup> setup = load_node_setup(config, options.node, options.versions);
+  if (!setup.ok()) return setup.status();
+  options.node = setup->node;
+  options.versions.active = std::max(options.versions.active, setup->cluster_version);
+  auto server = std::make_unique<NodeServer>(setup->config, std::move(options));
   if (absl::Status status = server->start_components(); !status.ok()) return status;
   return server;
 }
@@ -87,6 +93,10 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
                          {"data_directory", node.data_directory.string()},
                          {"worker_threads", node.resources.worker_threads},
                          {"memory_budget_bytes", node.resources.memory_budget_bytes}});
+  options.on_removal = [] {
+    log_event("removed from the cluster");
+    kill(getpid(), SIGINT);
+  };
   absl::StatusOr<std::unique_ptr<Server>> server = start_server(config, std::move(options));
   if (!server.ok()) {
     // The caller would block while it prints the error.

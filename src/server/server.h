@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <memory>
 
 #include "base/cluster_version.h"
@@ -19,7 +20,10 @@ struct ServerOptions {
   // Allows listen addresses other than loopback without TLS.
   bool is_insecure = false;
   ServerLimits limits;
+  // The data directory may raise `active`.
   ClusterVersions versions;
+  // Called, from any thread, when the node learns that it is being removed. Its owner should then stop it.
+  std::function<void()> on_removal = [] {};
 };
 
 // A running node.
@@ -37,8 +41,9 @@ class Server {
 // its peers have answered, or after a second; until then its health check reports NOT_SERVING.
 absl::StatusOr<std::unique_ptr<Server>> start_server(const ClusterConfig& config, ServerOptions options);
 
-// Runs the node until SIGTERM or SIGINT, with logfmt log lines on stderr. Call it before the process starts
-// any other thread, because threads inherit its signal mask. Throws ConfigError as check_memory_budget does.
+// Runs the node until SIGTERM, SIGINT or its removal, with logfmt log lines on stderr. Call it before the
+// process starts any other thread, because threads inherit its signal mask. Throws ConfigError as
+// check_memory_budget does.
 absl::Status run_server(const ClusterConfig& config, ServerOptions options);
 
 }  // namespace tideline

@@ -29,6 +29,7 @@ class IdleSessionHost : public SessionHost {
   void send_frame(NodeId /*receiver*/, std::string /*frame*/) override {}
   void start_workers() override {}
   void update_links(std::span<const LinkState> /*links*/, const ClusterClock& /*clock*/) override {}
+  void receive_topology(std::string_view /*bytes*/) override {}
   uint64_t get_wall_clock() const override { return 0; }
 };
 

@@ -88,6 +88,10 @@ absl::Status Handshaker::check_compatibility(const HandshakeMessage& message) co
   if (message.cluster_id != options_.cluster_id) {
     return make_error("cluster id", escape_peer_text(message.cluster_id), options_.cluster_id);
   }
+  if (options_.nodes[peer_].is_removed) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} was removed from the cluster", options_.nodes[peer_].name));
+  }
   if (!message.versions.is_compatible_with(options_.versions)) {
     return absl::FailedPreconditionError(
         fmt::format("{}, but {}", describe_versions(options_.nodes[peer_].name, message.versions),

@@ -127,8 +127,9 @@ Time PeerLink::write_datagrams(Time now, DatagramSink& sink) {
        ++statistics_.dropped_frames) {
     take_waiting_frame();
   }
-  next_write_time_ = handshaker_.write_datagrams(/*needs_session=*/!session_ || has_session_mismatch_,
-                                                 session_ && session_->is_confirmed(), now, sink);
+  const bool needs_session = (!session_ || has_session_mismatch_) && !options_.nodes[peer_].is_removed;
+  next_write_time_ =
+      handshaker_.write_datagrams(needs_session, session_ && session_->is_confirmed(), now, sink);
   if (session_) next_write_time_ = std::min(next_write_time_, write_session_datagrams(now, sink));
   update_connection_state();
   return next_write_time_;

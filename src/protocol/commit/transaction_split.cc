@@ -46,7 +46,9 @@ class Splitter {
     PieceOperation& operation = content_.operations.emplace_back(index);
     if (!decoder.read(operation) || !is_executable(operation, allows_look_up)) return false;
     split_.is_write |= operation.is_write();
-    split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
+    // An operator must be able to add a node while disks are short of space.
+    split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete &&
+                        !is_system_partition(operation.partition);
     if (operation.partition != partition_.name) select_partition(PartitionName(operation.partition));
     if (index == 0) {
       first_partition_ = partition_;

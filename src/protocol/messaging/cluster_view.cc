@@ -51,10 +51,16 @@ void ClusterView::record_hot_partitions(const HotPartitionList& list) {
   }
 }
 
+void ClusterView::set_node_count(size_t node_count) {
+  TIDELINE_CHECK(node_count >= links_.size());
+  links_.resize(node_count);
+  normal_round_trips_.resize(node_count);
+}
+
 void ClusterView::set_links(std::span<const LinkState> links) {
-  TIDELINE_CHECK(links.size() == links_.size());
-  links_.assign(links.begin(), links.end());
-  for (size_t node = 0; node < links_.size(); ++node) {
+  for (size_t node = 0; node < std::min(links.size(), links_.size()); ++node) {
+    links_[node] = links[node];
+    if (links_[node].relay >= links_.size()) links_[node].relay = kNoNode;
     const Duration measured = links_[node].round_trip;
     Duration& normal = normal_round_trips_[node];
     normal = normal == Duration(0) ? measured : std::min(measured, normal + kMaxNormalIncreasePerUpdate);

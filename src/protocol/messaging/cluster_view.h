@@ -54,6 +54,9 @@ class ClusterView {
     return get_hot_partition(partition_hash).exact_accesses_per_second;
   }
 
+  // The new nodes are disconnected until set_links has them.
+  void set_node_count(size_t node_count);
+  // Ignores the links to nodes beyond the node count.
   void set_links(std::span<const LinkState> links);
   bool is_connected(NodeId node) const { return links_[node].is_connected; }
   NodeId get_relay(NodeId node) const { return links_[node].relay; }

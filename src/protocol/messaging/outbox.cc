@@ -25,6 +25,15 @@ struct Outbox::LargePacket {
   MemoryCharge charge;
 };
 
+void Outbox::set_nodes(const Topology& topology) {
+  const size_t node_count = topology.nodes.size();
+  packets_.resize(node_count);
+  relayed_packets_.resize(node_count);
+  passed_stamp_clocks_.resize(node_count);
+  is_removed_.clear();
+  for (const Topology::Node& node : topology.nodes) is_removed_.push_back(node.is_removed());
+}
+
 void Outbox::close_packet(ByteBuffer& packet, NodeId receiver, Lane lane) {
   // After a copy, `packet` keeps its capacity for the next iteration.
   auto closed = std::make_shared<LargePacket>(
@@ -102,6 +111,7 @@ void Outbox::send_encoded(NodeId receiver, const Envelope& envelope, std::string
 }
 
 void Outbox::send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields) {
+  if (is_removed_[receiver]) return;
   const Lane lane = envelope.get_schema().default_lane;
   if (receiver == node_) append_message(loopback_, receiver, lane, envelope, fields);
   // A link may work in this direction only, so it still gets the message.

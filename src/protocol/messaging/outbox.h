@@ -47,7 +47,11 @@ class Outbox {
         shard_workers_(std::move(shard_workers)),
         packets_(node_count),
         relayed_packets_(node_count),
-        passed_stamp_clocks_(node_count) {}
+        passed_stamp_clocks_(node_count),
+        is_removed_(node_count) {}
+
+  // Makes room for the new nodes of `topology`, and ends the broadcasts to its removed ones.
+  void set_nodes(const Topology& topology);
 
   // Messages are sent at the active version, so a caller must not send one whose min_version is above it.
   const ClusterVersions& get_versions() const { return versions_; }
@@ -183,6 +187,7 @@ class Outbox {
   uint64_t heard_stamp_clock_ = 0;
   // By receiver.
   std::vector<uint64_t> passed_stamp_clocks_;
+  std::vector<bool> is_removed_;
 };
 
 }  // namespace tideline

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "protocol/planted_bug.h"
 
@@ -53,6 +54,7 @@ ClockGuard::ClockGuard(const Topology& topology, NodeId node)
 
 void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now,
                             uint64_t highest_clock) {
+  samples_.resize(topology_.nodes.size());
   const Sample& previous = samples_[peer];
   Sample sample{{compute_offset(wall_clock, now), compute_offset(wall_clock, request_time)},
                 now + kSampleLifetime};
@@ -94,14 +96,16 @@ Duration ClockGuard::compute_leading_offset(Time now, bool includes_leads) const
 
 const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   add_sample(node_, wall_clock, now, now);
-  std::vector<std::vector<OffsetInterval>> offsets_by_site(topology_.sites.size());
+  std::map<SiteId, std::vector<OffsetInterval>> offsets_by_site;
   for (size_t node = 0; node < samples_.size(); ++node) {
-    if (now < samples_[node].expiry_time)
-      offsets_by_site[topology_.nodes[node].site].push_back(samples_[node].offset);
+    if (!topology_.nodes[node].is_active()) continue;
+    std::vector<OffsetInterval>& offsets = offsets_by_site[topology_.nodes[node].site];
+    if (now < samples_[node].expiry_time) offsets.push_back(samples_[node].offset);
   }
-  // Each site has one vote. A site without samples widens the median, as long delays do.
-  std::vector<OffsetInterval> site_offsets(offsets_by_site.size());
-  std::ranges::transform(offsets_by_site, site_offsets.begin(), compute_median);
+  // Each site with an active node has one vote. A site without samples widens the median, as long delays do.
+  std::vector<OffsetInterval> site_offsets;
+  site_offsets.reserve(offsets_by_site.size());
+  for (auto& [site, offsets] : offsets_by_site) site_offsets.push_back(compute_median(offsets));
   const OffsetInterval median = compute_median(site_offsets);
   for (Duration* bound : {&estimate_.offset.lower, &estimate_.offset.upper})
     *bound = std::clamp(*bound, median.lower, median.upper);

@@ -6,7 +6,16 @@
 
 namespace tideline {
 
-enum class FrameKind : uint8_t { kHello, kHelloReply, kData, kLast = kData };
+enum class FrameKind : uint8_t {
+  kHello,
+  kHelloReply,
+  kData,
+  // It has no body. The answer is a kTopology.
+  kTopologyRequest,
+  // The body is the sender's encoded Topology.
+  kTopology,
+  kLast = kTopology,
+};
 
 // Announces the sender's process, and measures the round trip.
 struct Hello {
@@ -26,8 +35,10 @@ struct HelloReply {
   std::vector<uint32_t> round_trips_ms;
   // ClockGuard::estimate_highest_clock at the time of `wall_clock`.
   uint64_t highest_clock = 0;
+  // Topology::version of the replier.
+  uint64_t topology_version = 0;
 
-  TIDELINE_FIELDS(requester, sent_at, is_running, wall_clock, round_trips_ms, highest_clock)
+  TIDELINE_FIELDS(requester, sent_at, is_running, wall_clock, round_trips_ms, highest_clock, topology_version)
 };
 
 // Precedes a packet. A frame is addressed to one process, which accepts each sequence of a lane at most once.

@@ -14,6 +14,13 @@ constexpr Duration kLinkTimeout = milliseconds(700);
 
 bool LinkMonitor::Peer::is_connected(Time now) const { return last_reply > now - kLinkTimeout; }
 
+void LinkMonitor::update_nodes() {
+  peers_.resize(topology_.nodes.size());
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    if (!topology_.has_node(node)) peers_[node] = {};
+  }
+}
+
 bool LinkMonitor::record_reply(NodeId peer, const HelloReply& reply, Duration round_trip, Time now) {
   Peer& state = peers_[peer];
   state.round_trip =
@@ -26,7 +33,10 @@ bool LinkMonitor::record_reply(NodeId peer, const HelloReply& reply, Duration ro
 }
 
 bool LinkMonitor::has_heard_all() const {
-  return std::ranges::count(peers_, true, &Peer::has_replied) + 1 == std::ssize(peers_);
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    if (node != node_ && topology_.nodes[node].is_active() && !peers_[node].has_replied) return false;
+  }
+  return true;
 }
 
 std::vector<LinkState> LinkMonitor::update_links(Time now) {
@@ -37,7 +47,8 @@ std::vector<LinkState> LinkMonitor::update_links(Time now) {
   for (NodeId node = 0; node < peers_.size(); ++node) {
     const Peer& peer = peers_[node];
     const bool is_linked = node == node_ || peer.is_connected(now);
-    links.push_back({is_linked, peer.round_trip, is_linked ? kNoNode : find_relay(node, now)});
+    const bool needs_relay = !is_linked && topology_.has_node(node);
+    links.push_back({is_linked, peer.round_trip, needs_relay ? find_relay(node, now) : kNoNode});
     round_trips_ms.push_back(is_linked ? static_cast<uint32_t>(peer.round_trip / milliseconds(1) + 1) : 0);
   }
   return links;

@@ -3,17 +3,21 @@
 
 #include <vector>
 
+#include "model/topology.h"
 #include "protocol/session/frames.h"
 
 namespace tideline {
 
 class LinkMonitor {
  public:
-  LinkMonitor(size_t node_count, NodeId node) : node_(node), peers_(node_count) {}
+  // `topology` must outlive the monitor.
+  LinkMonitor(const Topology& topology, NodeId node) : topology_(topology), node_(node) { update_nodes(); }
 
+  // Call it after the topology has changed.
+  void update_nodes();
   // Returns true if the link to `peer` has just become connected.
   bool record_reply(NodeId peer, const HelloReply& reply, Duration round_trip, Time now);
-  // True if every other node has replied at some time.
+  // True if every other active node has replied at some time.
   bool has_heard_all() const;
   // The result is indexed by NodeId.
   std::vector<LinkState> update_links(Time now);
@@ -34,6 +38,7 @@ class LinkMonitor {
   // Returns the node on the shortest path of two links to `destination`, or kNoNode.
   NodeId find_relay(NodeId destination, Time now) const;
 
+  const Topology& topology_;
   const NodeId node_;
   std::vector<Peer> peers_;
 };

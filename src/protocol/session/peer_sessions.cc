@@ -4,17 +4,27 @@ namespace tideline {
 namespace {
 
 constexpr Duration kHelloInterval = std::chrono::milliseconds(100);
+// All peers announce a new topology at about the same time, and one answer suffices.
+constexpr Duration kTopologyRequestInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
 PeerSessions::PeerSessions(const SessionConfig& config, SessionHost& host, Time now)
     : config_(config),
+      topology_(*config.topology),
       host_(host),
       created_at_(now),
       next_hello_(now),
-      channels_(config.topology->nodes.size()),
-      link_monitor_(channels_.size(), config.node),
-      clock_guard_(*config.topology, config.node) {}
+      next_topology_request_(now),
+      channels_(topology_.nodes.size()),
+      link_monitor_(topology_, config.node),
+      clock_guard_(topology_, config.node) {}
+
+void PeerSessions::set_topology(const Topology& topology) {
+  topology_ = topology;
+  channels_.resize(topology_.nodes.size());
+  link_monitor_.update_nodes();
+}
 
 std::string PeerSessions::make_frame_header(NodeId receiver, Lane lane) {
   return encode(FrameKind::kData, config_.process, channels_[receiver].make_header(lane));
@@ -24,7 +34,7 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
   Decoder decoder(frame);
   FrameKind kind{};
   ProcessId process = 0;
-  if (sender >= channels_.size() || sender == config_.node || !decoder.read(kind, process)) return {};
+  if (!topology_.has_node(sender) || sender == config_.node || !decoder.read(kind, process)) return {};
   channels_[sender].record_frame(process, now);
   if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
     answer_hello(sender, process, hello, now);
@@ -33,6 +43,10 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
   } else if (DataHeader header; kind == FrameKind::kData && decoder.read(header)) {
     if (is_running_ && header.receiver == config_.process && channels_[sender].accept_frame(process, header))
       return decoder.get_remainder();
+  } else if (kind == FrameKind::kTopologyRequest) {
+    host_.send_frame(sender, encode(FrameKind::kTopology, config_.process, topology_));
+  } else if (kind == FrameKind::kTopology) {
+    host_.receive_topology(decoder.get_remainder());
   }
   return {};
 }
@@ -53,7 +67,8 @@ void PeerSessions::answer_hello(NodeId sender, ProcessId process, const Hello& h
                          .is_running = is_running_,
                          .wall_clock = host_.get_wall_clock(),
                          .round_trips_ms = link_monitor_.get_round_trips_ms(),
-                         .highest_clock = clock_guard_.estimate_highest_clock(now)};
+                         .highest_clock = clock_guard_.estimate_highest_clock(now),
+                         .topology_version = topology_.version};
   host_.send_frame(sender, encode(FrameKind::kHelloReply, config_.process, reply));
 }
 
@@ -63,6 +78,10 @@ void PeerSessions::handle_reply(NodeId sender, ProcessId process, const HelloRep
   channels_[sender].record_reply(process, sent_at, now);
   clock_guard_.add_sample(sender, reply.wall_clock, sent_at, now, reply.highest_clock);
   if (link_monitor_.record_reply(sender, reply, now - sent_at, now) && is_running_) publish_links(now);
+  if (reply.topology_version > topology_.version && now >= next_topology_request_) {
+    next_topology_request_ = now + kTopologyRequestInterval;
+    host_.send_frame(sender, encode(FrameKind::kTopologyRequest, config_.process));
+  }
   start_workers_if_due(now);
 }
 
@@ -77,7 +96,7 @@ void PeerSessions::start_workers_if_due(Time now) {
 void PeerSessions::send_hellos(Time now) {
   const std::string frame = encode(FrameKind::kHello, config_.process, Hello{now.time_since_epoch().count()});
   for (NodeId node = 0; node < channels_.size(); ++node) {
-    if (node != config_.node) host_.send_frame(node, frame);
+    if (node != config_.node && topology_.has_node(node)) host_.send_frame(node, frame);
   }
 }
 

@@ -1,5 +1,6 @@
 // The protocol state of a node as a whole, between the network and the workers. It exchanges hellos with all
-// other nodes, and passes what they show to its PeerChannels, its LinkMonitor and its ClockGuard.
+// other nodes, and passes what they show to its PeerChannels, its LinkMonitor and its ClockGuard. It
+// also fetches the topology from a node that has a later one.
 //
 // It does no I/O and reads no clock. One thread at a time may call it.
 #pragma once
@@ -27,6 +28,9 @@ class SessionHost {
   virtual void start_workers() = 0;
   // Passes both arguments to Worker::set_links of every worker. It first follows start_workers at once.
   virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
+  // `bytes` is a peer's encoded Topology. If it is a successor of this node's, the host saves it, and then
+  // passes it to the workers and to set_topology.
+  virtual void receive_topology(std::string_view bytes) = 0;
   // Returns the machine's uncorrected wall clock, in microseconds since the Unix epoch.
   virtual uint64_t get_wall_clock() const = 0;
 };
@@ -40,9 +44,11 @@ struct SessionConfig {
 
 class PeerSessions {
  public:
-  // The topology and `host` must outlive the sessions.
+  // `host` must outlive the sessions.
   PeerSessions(const SessionConfig& config, SessionHost& host, Time now);
 
+  // `topology` is a successor of the present one.
+  void set_topology(const Topology& topology);
   // Returns the bytes that precede a packet in a frame. Frames must be sent in the order of these calls.
   std::string make_frame_header(NodeId receiver, Lane lane);
   // Returns the part of `frame` that is a packet for the workers, or an empty view.
@@ -58,9 +64,11 @@ class PeerSessions {
   void publish_links(Time now);
 
   const SessionConfig config_;
+  Topology topology_;
   SessionHost& host_;
   const Time created_at_;
   Time next_hello_;
+  Time next_topology_request_;
   bool is_running_ = false;
   // Indexed by NodeId.
   std::vector<PeerChannel> channels_;

@@ -10,6 +10,7 @@
 #include "server/frontend/reflection_limit.h"
 #include "server/frontend/replica_service.h"
 #include "server/runtime/memory_plan.h"
+#include "server/topology/topology_service.h"
 
 namespace tideline {
 namespace {
@@ -82,6 +83,8 @@ absl::Status Frontend::start_serving() {
   feed_directory_ = std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer);
   replica_service_ = make_replica_service(runtime_, services_.authorizer, *feed_directory_);
   builder.RegisterService(replica_service_.get()).RegisterService(feed_directory_.get());
+  topology_service_ = make_topology_service(runtime_, services_.authorizer);
+  builder.RegisterService(topology_service_.get());
   while (queues_.size() < statistics.size()) queues_.push_back(builder.AddCompletionQueue());
   server_ = builder.BuildAndStart();
   if (server_ == nullptr)

@@ -143,10 +143,11 @@ void add_shard_metrics(const v1::NodeStatus& status, MetricList& list) {
 void add_peer_metrics(const NodeRuntime& runtime, MetricList& list) {
   using Peer = std::pair<std::string, PeerStatistics>;
   const std::vector<PeerStatistics> statistics = runtime.get_peer_exchange().get_statistics();
+  const std::shared_ptr<const Topology> topology = runtime.get_current_topology();
   std::vector<Peer> peers;
   for (size_t node = 0; node < statistics.size(); ++node) {
-    if (node != runtime.get_options().node)
-      peers.emplace_back(runtime.get_config().nodes[node].name, statistics[node]);
+    if (node != runtime.get_options().node && topology->has_node(node))
+      peers.emplace_back(topology->nodes[node].name, statistics[node]);
   }
   const auto get_label = [](const Peer& peer) { return ClientMetric::Label{"peer", peer.first}; };
   const auto add_peers = [&](std::string_view name, std::string_view help, auto member) {

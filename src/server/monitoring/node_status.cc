@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
+#include "config/stored_config.h"
 #include "rpc/api_version.h"
 
 namespace tideline {
@@ -72,7 +74,7 @@ void add_replicas(std::span<const WorkerStatus> workers, v1::NodeStatus& status)
 // The worker that a shard is assigned to names its leader, and every worker can have waiters.
 void add_shard_views(const NodeRuntime& runtime, std::span<const WorkerStatus> workers,
                      v1::NodeStatus& status) {
-  const Topology& topology = runtime.get_topology();
+  const Topology topology = *runtime.get_current_topology();
   for (size_t shard = 0; shard < topology.shards.size() && !workers.empty(); ++shard) {
     const ShardView& source = workers[runtime.get_worker_index(static_cast<ShardId>(shard))].shards[shard];
     v1::ShardView& view = *status.add_shards();
@@ -89,11 +91,14 @@ void add_shard_views(const NodeRuntime& runtime, std::span<const WorkerStatus> w
 }
 
 void add_links(const NodeRuntime& runtime, v1::NodeStatus& status) {
-  const Topology& topology = runtime.get_topology();
+  // In this order, each of the three has all nodes of the one before.
   const std::vector<LinkState> links = runtime.get_peer_exchange().get_links();
   const std::vector<PeerStatistics> statistics = runtime.get_peer_exchange().get_statistics();
+  const Topology topology = *runtime.get_current_topology();
   for (size_t node = 0; node < links.size(); ++node) {
     if (node == runtime.get_options().node) continue;
+    const bool is_refused = topology.has_node(node) && !statistics[node].refusal_cause.empty();
+    if (!topology.nodes[node].is_active() && !links[node].is_connected && !is_refused) continue;
     v1::LinkStatus& link = *status.add_links();
     link.set_node_name(topology.nodes[node].name);
     link.set_is_connected(links[node].is_connected);
@@ -126,16 +131,21 @@ v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
   description.set_node_name(runtime.get_node_config().name);
   description.set_version(TIDELINE_VERSION);
   description.set_api_version(kApiVersion);
-  for (const SiteConfig& site : config.sites) description.add_sites(site.name);
-  for (const NodeConfig& node : config.nodes) {
+  const std::shared_ptr<const Topology> topology = runtime.get_current_topology();
+  std::set<SiteId> sites;
+  for (NodeId id = 0; id < topology->nodes.size(); ++id) {
+    const Topology::Node& node = topology->nodes[id];
+    if (!node.is_active() && id != runtime.get_options().node) continue;
+    sites.insert(node.site);
     v1::ClusterDescription::Node& target = *description.add_nodes();
     target.set_name(node.name);
-    target.set_site(config.sites[node.site].name);
-    target.set_client_address(node.client.advertised.to_string());
+    target.set_site(topology->sites[node.site].name);
+    target.set_client_address(find_client_address(config, node));
   }
-  for (const Topology::Shard& shard : runtime.get_topology().shards) {
+  for (const SiteId site : sites) description.add_sites(topology->sites[site].name);
+  for (const Topology::Shard& shard : topology->shards) {
     v1::ClusterDescription::Shard& target = *description.add_shards();
-    for (const NodeId node : shard.replicas) target.add_replicas(config.nodes[node].name);
+    for (const NodeId node : shard.replicas) target.add_replicas(topology->nodes[node].name);
   }
   return description;
 }
@@ -162,7 +172,7 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, D
   status.set_node_name(node.name);
   status.set_site(runtime.get_config().sites[node.site].name);
   status.set_version(TIDELINE_VERSION);
-  const ClusterVersions& versions = runtime.get_options().versions;
+  const ClusterVersions versions = runtime.get_topology_cache().get_versions();
   status.set_cluster_version(versions.active);
   status.set_oldest_cluster_version(versions.oldest);
   status.set_newest_cluster_version(versions.newest);

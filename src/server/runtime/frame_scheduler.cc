@@ -28,14 +28,23 @@ OutgoingFrame concatenate_packets(std::span<OutgoingFrame>& packets) {
 
 }  // namespace
 
-FrameScheduler::FrameScheduler(const Topology& topology, NodeId node, Duration frame_spacing) {
-  const SiteId site = topology.nodes[node].site;
-  const auto site_node_count = std::ranges::count(topology.nodes, site, &Topology::Node::site);
+FrameScheduler::FrameScheduler(const Topology& topology, NodeId node, Duration frame_spacing)
+    : node_(node), frame_spacing_(frame_spacing) {
+  set_topology(topology);
+}
+
+void FrameScheduler::set_topology(const Topology& topology) {
+  const SiteId site = topology.nodes[node_].site;
+  int local_peer_count = -1;
+  int remote_peer_count = 0;
   for (const Topology::Node& peer : topology.nodes) {
-    const auto group_size =
-        peer.site == site ? site_node_count - 1 : std::ssize(topology.nodes) - site_node_count;
-    const Duration interval = (group_size - kUnpacedPeerCount) * frame_spacing;
-    peers_.push_back({.frame_interval = std::clamp(interval, Duration::zero(), kMaxFrameInterval)});
+    if (!peer.is_removed()) ++(peer.site == site ? local_peer_count : remote_peer_count);
+  }
+  peers_.resize(topology.nodes.size());
+  for (size_t peer = 0; peer < peers_.size(); ++peer) {
+    const int group_size = topology.nodes[peer].site == site ? local_peer_count : remote_peer_count;
+    const Duration interval = (group_size - kUnpacedPeerCount) * frame_spacing_;
+    peers_[peer].frame_interval = std::clamp(interval, Duration::zero(), kMaxFrameInterval);
   }
 }
 

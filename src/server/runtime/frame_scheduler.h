@@ -24,6 +24,8 @@ class FrameScheduler {
   // The peers at the site of `node` together get about one turn per `frame_spacing`, and so do the others.
   FrameScheduler(const Topology& topology, NodeId node, Duration frame_spacing);
 
+  // `topology` is a successor of the last one. Held packets stay.
+  void set_topology(const Topology& topology);
   // Takes the bodies of `packets`, and clears the vector.
   void add_packets(std::vector<OutgoingFrame>& packets);
   // Appends the frames that are due at `now` to `frames`. Returns when the next are due.
@@ -39,6 +41,8 @@ class FrameScheduler {
     void take_frames(std::vector<OutgoingFrame>& frames);
   };
 
+  NodeId node_;
+  Duration frame_spacing_;
   // Indexed by NodeId.
   std::vector<Peer> peers_;
 };

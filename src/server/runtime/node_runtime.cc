@@ -6,6 +6,7 @@
 #include <future>
 #include <random>
 
+#include "config/stored_config.h"
 #include "net/certificates.h"
 #include "protocol/messaging/outbox.h"
 #include "server/logging.h"
@@ -23,6 +24,15 @@ uint64_t generate_random_seed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+std::vector<TransportNode> list_transport_nodes(const ClusterConfig& config, const Topology& topology,
+                                                NodeId node) {
+  std::vector<TransportNode> nodes;
+  nodes.reserve(topology.nodes.size());
+  for (const Topology::Node& peer : topology.nodes)
+    nodes.push_back({peer.name, find_peer_address(config, node, peer), peer.is_removed()});
+  return nodes;
+}
+
 TransportOptions make_transport_options(const ClusterConfig& config, const Topology& topology,
                                         const ServerOptions& options) {
   TransportOptions transport{.node = options.node,
@@ -33,10 +43,7 @@ TransportOptions make_transport_options(const ClusterConfig& config, const Topol
                              .insecure = options.is_insecure,
                              .versions = options.versions};
   if (config.max_datagram_bytes) transport.max_datagram_bytes = *config.max_datagram_bytes;
-  for (size_t peer = 0; peer < config.nodes.size(); ++peer) {
-    const Address& address = config.get_peer_address(options.node, static_cast<NodeId>(peer));
-    transport.nodes.push_back({config.nodes[peer].name, address.to_string()});
-  }
+  transport.nodes = list_transport_nodes(config, topology, options.node);
   return transport;
 }
 
@@ -95,8 +102,10 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       large_request_pool_(options_.limits.large_request_bytes, topology_.shards.size()),
       queued_result_limit_(options_.limits.node_buffer_bytes),
       tick_clock_(options_.limits.min_tick_period, get_node_config().resources.worker_threads),
-      answer_queues_(get_node_config().resources.frontend_threads),
-      worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this) {
+      answer_queues_(get_node_config().resources.frontend_threads + 1),
+      worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this),
+      topology_cache_(get_node_config().data_directory, config_.cluster_id, topology_, options_.versions,
+                      [this](const std::shared_ptr<const Topology>& topology) { apply_topology(topology); }) {
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
     PacketBacklog backlog(options_.limits.packet_backlog_bytes, Timeouts(config_.protocol),
@@ -112,6 +121,7 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
 NodeRuntime::~NodeRuntime() {
   if (exchange_ == nullptr) return;
   drain_and_stop_workers();
+  topology_cache_.stop_cache();
   exchange_->stop_exchange();
 }
 
@@ -131,6 +141,7 @@ absl::Status NodeRuntime::start_node() {
   auto storage = NodeStorage::open_storage(storage_config);
   if (!storage.ok()) return storage.status();
   storage_ = *std::move(storage);
+  if (absl::Status status = topology_cache_.start_cache(); !status.ok()) return status;
   save_start_count();
   start_ = {generate_random_seed() | 1, storage_->get_incarnations(), storage_->get_waiver()};
 
@@ -182,6 +193,15 @@ absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses(D
 
 void NodeRuntime::wake_frontends() {
   for (AnswerQueue& queue : answer_queues_) queue.push_batch({});
+}
+
+// The exchange must know a new node before a worker sends to it.
+void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology) {
+  exchange_->set_topology(topology, list_transport_nodes(config_, *topology, options_.node),
+                          topology_cache_.get_versions().active);
+  for (const auto& driver : workers_)
+    driver->post_task([topology](Worker& worker) { worker.set_topology(*topology); });
+  if (topology->nodes[options_.node].membership > NodeMembership::kActive) options_.on_removal();
 }
 
 void NodeRuntime::send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) {

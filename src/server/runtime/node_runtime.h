@@ -14,6 +14,7 @@
 #include "server/runtime/worker_driver.h"
 #include "server/runtime/worker_pool.h"
 #include "server/server.h"
+#include "server/topology/topology_cache.h"
 
 namespace tideline {
 
@@ -43,7 +44,10 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const ClusterConfig& get_config() const { return config_; }
   const NodeConfig& get_node_config() const { return config_.nodes[options_.node]; }
   const ServerOptions& get_options() const { return options_; }
+  // As of the start. Its shards and routes stay valid, but nodes may since have been added or removed.
   const Topology& get_topology() const { return topology_; }
+  std::shared_ptr<const Topology> get_current_topology() const { return topology_cache_.get_topology(); }
+  TopologyCache& get_topology_cache() { return topology_cache_; }
   NodeState get_state() const { return state_.load(); }
   // 0 until the node has left kStarting.
   uint64_t get_start_count() const { return start_count_.load(); }
@@ -60,6 +64,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   uint16_t get_worker_index(ShardId shard) const { return shard_workers_[shard]; }
   WorkerDriver& get_worker(size_t worker_index) { return *workers_[worker_index]; }
   AnswerQueue& get_answer_queue(size_t frontend_index) { return answer_queues_[frontend_index]; }
+  // The node's own transactions use it as their front-end index.
+  uint16_t get_system_queue_index() const { return answer_queues_.size() - 1; }
   QueuedResultLimit& get_queued_result_limit() { return queued_result_limit_; }
   // Returns the status of each worker, or none if the workers are not running. Fails if one is unresponsive.
   absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses(Duration timeout = kStatusTimeout);
@@ -72,6 +78,11 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   void send_to_peers(std::vector<OutgoingFrame>& packets) override { exchange_->send_packets(packets); }
   void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
   void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) override;
+  absl::Status save_cluster_version(ClusterVersion version) override {
+    return topology_cache_.save_cluster_version(version);
+  }
+  void receive_topology(std::string_view bytes) override { topology_cache_.offer_topology(bytes); }
+  void apply_topology(const std::shared_ptr<const Topology>& topology);
   void start_workers() override;
   // Counts this start in the node record.
   void save_start_count();
@@ -98,6 +109,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   std::vector<AnswerQueue> answer_queues_;
   std::vector<std::unique_ptr<WorkerDriver>> workers_;
   WorkerPool worker_pool_;
+  TopologyCache topology_cache_;
   std::unique_ptr<PeerExchange> exchange_;
   // Destroyed first, because its threads call the workers and the exchange.
   std::unique_ptr<NodeStorage> storage_;

@@ -60,6 +60,17 @@ void PeerExchange::wait_for_acknowledgements() const {
   } while (std::ranges::any_of(get_statistics(), is_pending) && read_monotonic_clock() < deadline);
 }
 
+void PeerExchange::set_topology(std::shared_ptr<const Topology> topology, std::vector<TransportNode> nodes,
+                                ClusterVersion active_version) {
+  std::unique_lock lock(inputs_mutex_);
+  Transport& transport = *transport_;
+  lock.unlock();
+  transport.update_cluster(std::move(nodes), active_version);
+  lock.lock();
+  pending_topology_ = std::move(topology);
+  transport.wake_thread();
+}
+
 void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
   const std::lock_guard lock(inputs_mutex_);
   std::ranges::move(packets, std::back_inserter(pending_packets_));
@@ -78,9 +89,16 @@ std::vector<LinkState> PeerExchange::get_links() const {
 }
 
 Time PeerExchange::collect_frames(std::vector<OutgoingFrame>& frames) {
+  std::shared_ptr<const Topology> topology;
   {
     const std::lock_guard lock(inputs_mutex_);
     std::swap(packets_, pending_packets_);
+    std::swap(topology, pending_topology_);
+  }
+  if (topology != nullptr) {
+    scheduler_->set_topology(*topology);
+    const std::lock_guard lock(sessions_mutex_);
+    sessions_->set_topology(*topology);
   }
   scheduler_->add_packets(packets_);
   const Time next_frame_time = scheduler_->take_due_frames(read_monotonic_clock(), packets_);

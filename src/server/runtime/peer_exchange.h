@@ -26,6 +26,7 @@ class PeerListener {
   virtual ~PeerListener() = default;
 
   virtual void start_workers() = 0;
+  virtual void receive_topology(std::string_view bytes) = 0;
   virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
   virtual void deliver_packets(const SharedPacketBatch& batch) = 0;
 };
@@ -42,6 +43,9 @@ class PeerExchange final : private SessionHost {
   // Sends the queued packets, waits briefly for their acknowledgement, and joins the thread.
   void stop_exchange();
 
+  // `topology` is a successor of the last one. The other arguments are those of Transport::update_cluster.
+  void set_topology(std::shared_ptr<const Topology> topology, std::vector<TransportNode> nodes,
+                    ClusterVersion active_version);
   // Takes the bodies of `packets`, and clears the vector.
   void send_packets(std::vector<OutgoingFrame>& packets);
   // See Transport::flush_frames.
@@ -62,6 +66,7 @@ class PeerExchange final : private SessionHost {
   void send_frame(NodeId receiver, std::string frame) override;
   void start_workers() override { listener_.start_workers(); }
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
+  void receive_topology(std::string_view bytes) override { listener_.receive_topology(bytes); }
   uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
 
   PeerListener& listener_;
@@ -71,9 +76,10 @@ class PeerExchange final : private SessionHost {
   std::optional<FrameScheduler> scheduler_;
   std::vector<OutgoingFrame> packets_;
 
-  // Guards pending_packets_, and changes of transport_.
+  // Guards the next two members, and changes of transport_.
   std::mutex inputs_mutex_;
   std::vector<OutgoingFrame> pending_packets_;
+  std::shared_ptr<const Topology> pending_topology_;
 
   // Guards the members up to the next blank line.
   mutable std::mutex sessions_mutex_;

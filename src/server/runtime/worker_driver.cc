@@ -182,6 +182,11 @@ void WorkerDriver::report_event(ShardId shard, Term term, std::string_view event
   log_event(event, {{"shard", int{shard}}, {"term", term}});
 }
 
+void WorkerDriver::save_cluster_version(ClusterVersion version) {
+  if (const absl::Status status = sink_.save_cluster_version(version); !status.ok())
+    stop_node("cannot save the cluster version: " + std::string(status.message()));
+}
+
 void WorkerDriver::stop_node(std::string_view reason) {
   spdlog::critical("{}", reason);
   flush_logs();

@@ -27,6 +27,8 @@ class WorkerOutputSink {
   virtual void send_to_peers(std::vector<OutgoingFrame>& packets) = 0;
   virtual void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) = 0;
   virtual void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) = 0;
+  // See WorkerHost::save_cluster_version.
+  virtual absl::Status save_cluster_version(ClusterVersion version) = 0;
 };
 
 // The post methods are thread-safe. Any thread may call the others, one at a time.
@@ -70,6 +72,7 @@ class WorkerDriver final : private WorkerHost {
                          const std::shared_ptr<const SharedPacket>& packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
+  void save_cluster_version(ClusterVersion version) override;
   void stop_node(std::string_view reason) override;
 
   WorkerOutputSink& sink_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,10 @@ namespace tideline::sim {
 enum Site : uint16_t { kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore };
 
 struct ClusterSpec {
+  // It has every node that the run will have.
   Topology topology;
+  // What the nodes begin with, if that lacks the last nodes of `topology`. Those start only after they join.
+  std::optional<Topology> first_topology;
   // Indexed by two NodeIds.
   std::vector<std::vector<Duration>> round_trips;
   // Indexed by NodeId.
@@ -27,6 +31,8 @@ struct ClusterSpec {
   Duration iteration_time{0};
   // If false, workers learn of no relay, so a scenario can withhold a message by blocking one link.
   bool has_relays = true;
+
+  const Topology& get_first_topology() const { return first_topology ? *first_topology : topology; }
 };
 
 // Returns a cluster with real wide-area round trips and one worker per node. `site_count` is 3 or 5.

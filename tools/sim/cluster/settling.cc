@@ -39,7 +39,8 @@ bool has_charges(const NodeMemory& memory) {
 // Returns what keeps the cluster from being settled, or an empty string.
 std::string find_problem(const SimulatedCluster& cluster) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
-    if (!node.is_recovered()) return fmt::format("node {} has not started or not recovered", node.get_id());
+    if (node.is_member() && !node.is_recovered())
+      return fmt::format("node {} has not started or not recovered", node.get_id());
   }
   if (cluster.get_pending_send_count() != 0) return "a send has no final answer";
   for (const SimulatedNode& node : cluster.get_nodes()) {
@@ -56,7 +57,7 @@ std::string find_problem(const SimulatedCluster& cluster) {
     }
   }
   for (const SimulatedNode& node : cluster.get_nodes()) {
-    if (has_charges(node.get_process()->get_memory()))
+    if (node.is_running() && has_charges(node.get_process()->get_memory()))
       return fmt::format("a memory pool of node {} is not empty", node.get_id());
   }
   return {};
@@ -68,7 +69,7 @@ std::string find_catch_up_problem(const SimulatedCluster& cluster,
                                   std::map<ShardId, EpochIndex>& target_indexes) {
   const auto& shards = cluster.get_topology().shards;
   for (const SimulatedNode& node : cluster.get_nodes()) {
-    if (!node.has_workers()) return fmt::format("node {} has not started", node.get_id());
+    if (node.is_member() && !node.has_workers()) return fmt::format("node {} has not started", node.get_id());
   }
   for (ShardId shard = 0; shard < shards.size(); ++shard) {
     const ReplicaStatus home = cluster.get_node(shards[shard].replicas[0]).get_replica_status(shard).value();

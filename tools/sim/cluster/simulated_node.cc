@@ -41,8 +41,14 @@ void SimulatedNode::open_log() {
   }
 }
 
+bool SimulatedNode::is_member() const {
+  const std::optional<Topology>& saved = machine_->disk.topology;
+  const Topology& topology = saved ? *saved : cluster_.spec.get_first_topology();
+  return id_ < topology.nodes.size() && topology.nodes[id_].membership <= NodeMembership::kActive;
+}
+
 void SimulatedNode::start_process(const SiteWaiver& waiver) {
-  if (is_running()) return;
+  if (is_running() || !is_member()) return;
   cluster_.environment.print_trace("node {} starts", id_);
   // The machines of a node share its clocks.
   if (!has_other_machine()) clock_.reset_monotonic_time();

@@ -23,6 +23,10 @@ class SimulatedNode {
   // The node is down, and its disk is that of a newly created cluster.
   SimulatedNode(ClusterContext& cluster, NodeId id);
 
+  // Saves `topology`, which has this node, as `tideline join` and `rebuild` do.
+  void join_cluster(const Topology& topology) { machine_->disk.topology = topology; }
+  // False if the node's own topology lacks it or is removing it. It then does not start.
+  bool is_member() const;
   void start_process(const SiteWaiver& waiver = {});
   void crash_process(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
   // Crashes the whole machine, which loses its local witness.

@@ -16,15 +16,36 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
       log_(storage_),
       session_alarm_(cluster.environment.scheduler, storage_.read_tasks, [this] { run_session_timers(); }),
       start_{cluster.environment.random.draw_bits() | 1, disk.incarnations, waiver},
-      worker_indexes_(cluster.spec.topology.assign_workers(node, cluster.spec.worker_counts[node])),
+      topology_(disk.topology.value_or(cluster.spec.get_first_topology())),
+      worker_indexes_(topology_.assign_workers(node, cluster.spec.worker_counts[node])),
       memory_(std::make_shared<NodeMemory>(cluster.spec.options.memory_limits, cluster.spec.topology)),
-      sessions_({&cluster.spec.topology, node, start_.process}, *this, clock.get_time()) {
+      sessions_({&topology_, node, start_.process}, *this, clock.get_time()) {
   session_alarm_.request_after(Duration(0));
 }
 
 SimulatedProcess::~SimulatedProcess() {
   cluster_.environment.scheduler.cancel_group(storage_.read_tasks);
   cluster_.environment.scheduler.cancel_group(storage_.write_tasks);
+}
+
+void SimulatedProcess::adopt_topology(const Topology& topology) {
+  storage_.schedule_write(cluster_.spec.disk.max_sync_time, [this, topology] {
+    if (topology.version <= topology_.version) return;
+    require_condition(topology.is_successor_of(topology_),
+                      "node {}: topology version {} contradicts version {}", storage_.node, topology.version,
+                      topology_.version);
+    cluster_.environment.print_trace("node {} adopts topology version {}", storage_.node, topology.version);
+    storage_.disk.topology = topology_ = topology;
+    sessions_.set_topology(topology);
+    for (SimulatedWorker& worker : workers_)
+      worker.post_input([topology](Worker& target) { target.set_topology(topology); });
+  });
+}
+
+void SimulatedProcess::receive_topology(std::string_view bytes) {
+  const std::optional<Topology> topology = decode_topology(bytes);
+  require_condition(topology.has_value(), "node {} received a malformed topology", storage_.node);
+  if (topology) adopt_topology(*topology);
 }
 
 void SimulatedProcess::set_suspended(bool is_paused, bool is_disk_stalled) {
@@ -57,7 +78,7 @@ void SimulatedProcess::start_workers() {
   const ClusterSpec& spec = cluster_.spec;
   const uint16_t worker_count = spec.worker_counts[storage_.node];
   for (uint16_t index = 0; index < worker_count; ++index) {
-    const WorkerConfig config{&spec.topology,
+    const WorkerConfig config{&topology_,
                               spec.options,
                               storage_.node,
                               index,

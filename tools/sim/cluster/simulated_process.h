@@ -21,6 +21,9 @@ class SimulatedProcess final : private SessionHost {
   // Not empty once a worker has stopped the node. The process then does nothing until it is destroyed.
   const std::string& get_exit_reason() const { return exit_reason_; }
   const NodeMemory& get_memory() const { return *memory_; }
+  const Topology& get_topology() const { return topology_; }
+  // Saves the confirmed `topology` and then applies it, unless the node has that version or a later one.
+  void adopt_topology(const Topology& topology);
   void set_suspended(bool is_paused, bool is_disk_stalled);
   // Completes a random part of the unsynced writes, just before a crash.
   void persist_some_unsynced_writes();
@@ -38,6 +41,7 @@ class SimulatedProcess final : private SessionHost {
   void send_frame(NodeId receiver, std::string frame) override;
   void start_workers() override;
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
+  void receive_topology(std::string_view bytes) override;
   uint64_t get_wall_clock() const override { return clock_.get_wall_clock(); }
 
   void record_exit(std::string_view reason);
@@ -55,6 +59,7 @@ class SimulatedProcess final : private SessionHost {
   bool is_paused_ = false;
   const NodeStart start_;
   std::string exit_reason_;
+  Topology topology_;
   std::vector<uint16_t> worker_indexes_;
   std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;

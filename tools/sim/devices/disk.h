@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "model/topology.h"
 #include "ports/log.h"
 #include "ports/shard_store.h"
 #include "sim/devices/rows.h"
@@ -100,6 +101,8 @@ struct Disk {
   // Tells apart two logs of the same length, as the salts of real segments do.
   Time last_sync_time;
   std::map<ShardId, ShardDisk> shards;
+  // The latest that the node has saved. Without one, it starts with that of the ClusterSpec.
+  std::optional<Topology> topology;
 };
 
 class ReplicationMonitor;

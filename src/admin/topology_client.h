@@ -1,0 +1,80 @@
+// Reads and changes the topology of a running cluster through the service TopologyAdmin of its nodes.
+//
+// Methods throw std::runtime_error with the cause. One thread at a time may call them.
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <grpcpp/channel.h>
+#include <grpcpp/security/credentials.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "model/topology_change.h"
+
+namespace tideline {
+
+namespace v1 {
+class ChangeTopologyRequest;
+}
+
+// What one node has saved.
+struct TopologyReport {
+  std::string cluster_id;
+  uint64_t version = 0;
+  // None if its version is below the requested minimum, or if this release cannot decode it.
+  std::optional<Topology> topology;
+  ClusterVersion newest_cluster_version = 0;
+};
+
+absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc::Channel>& channel,
+                                                     uint64_t min_version, Duration timeout);
+
+class TopologyClient {
+ public:
+  // Starts from the nodes of `config`.
+  TopologyClient(ClusterConfig config, std::shared_ptr<grpc::ChannelCredentials> credentials);
+  // Starts from `endpoints` ("host:port"), and serves the cluster of the first that answers.
+  TopologyClient(std::vector<std::string> endpoints, std::shared_ptr<grpc::ChannelCredentials> credentials);
+
+  // Returns the latest topology of the nodes that answer, or none if no node does.
+  std::optional<Topology> find_topology();
+  // Like find_topology, but fails if no node answers.
+  Topology fetch_topology();
+
+  // Each change returns once shard 0 has confirmed it, and the connected nodes have saved it.
+  void add_node(const NodeRegistration& node, Duration timeout);
+  // The node makes a planned stop first, if it runs.
+  void remove_node(const std::string& name, Duration timeout);
+  // See permit_sites.
+  void set_permitted_sites(const std::map<std::string, std::vector<std::string>>& site_names,
+                           Duration timeout);
+  // Raises the cluster version to the newest that any node supports. Returns false if it already was that.
+  bool finalize_upgrade(Duration timeout);
+
+ private:
+  std::string find_address(const Topology::Node& node) const;
+  // Asks all known nodes, and updates topology_. Returns the reports of those that answer, by address.
+  std::map<std::string, TopologyReport> poll_nodes();
+  // `excluded_node` does not run the change.
+  void change_topology(v1::ChangeTopologyRequest request, Time deadline,
+                       const std::string& excluded_node = "");
+  void wait_until_saved();
+
+  ClusterConfig config_;
+  std::vector<std::string> endpoints_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::optional<Topology> topology_;
+  // Why the last node that failed to answer did so.
+  std::string last_error_;
+};
+
+// Returns `config` with the topology of the running cluster applied, or unchanged if no node answers.
+// `identity` is as for AdminClient.
+ClusterConfig fetch_cluster_config(const ClusterConfig& config, const std::string& identity = "");
+
+}  // namespace tideline

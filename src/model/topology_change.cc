@@ -1,0 +1,130 @@
+#include "model/topology_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+constexpr size_t kMaxListedShardCount = 8;
+
+template <typename... Arguments>
+absl::Status make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::FailedPreconditionError(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+absl::Status check_addresses_unused(const Topology& topology, const NodeRegistration& registration) {
+  for (const Topology::Node& node : topology.nodes) {
+    if (node.is_removed() || node.name == registration.name) continue;
+    for (const std::string& address : {registration.peer_address, registration.client_address}) {
+      if (address == node.peer_address || address == node.client_address)
+        return make_refusal("address {} belongs to node {}", address, node.name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_no_replicas(const Topology& topology, NodeId node) {
+  std::vector<ShardId> shards;
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (topology.find_replica_index(shard, node) >= 0) shards.push_back(shard);
+  }
+  if (shards.empty()) return absl::OkStatus();
+  const size_t count = shards.size();
+  shards.resize(std::min(count, kMaxListedShardCount));
+  return make_refusal("node {} has {} replicas, whose shards would be left without {} sites: {}{}",
+                      topology.nodes[node].name, count, kReplicaCount, fmt::join(shards, ", "),
+                      count > shards.size() ? ", ..." : "");
+}
+
+}  // namespace
+
+absl::Status register_node(Topology& topology, const NodeRegistration& registration) {
+  NodeId id = topology.find_node(registration.name);
+  if (id != kNoNode) {
+    const Topology::Node& node = topology.nodes[id];
+    if (node.is_active()) return make_refusal("node {} is already a member of the cluster", node.name);
+    if (node.membership != NodeMembership::kJoining)
+      return make_refusal("node {} was removed, and a name cannot be used again", node.name);
+    if (const std::string& site = topology.sites[node.site].name; site != registration.site)
+      return make_refusal("node {} was added at site {}, not {}", node.name, site, registration.site);
+  } else if (topology.nodes.size() == kMaxNodeCount) {
+    return make_refusal("the cluster has had {} nodes, which is the limit", kMaxNodeCount);
+  } else {
+    if (!topology.find_site(registration.site)) topology.sites.push_back({registration.site});
+    id = topology.nodes.size();
+    topology.nodes.push_back(
+        {registration.name, topology.find_site(registration.site).value(), NodeMembership::kJoining});
+  }
+  topology.nodes[id].peer_address = registration.peer_address;
+  topology.nodes[id].client_address = registration.client_address;
+  return check_addresses_unused(topology, registration);
+}
+
+absl::Status advance_membership(Topology& topology, std::string_view name, NodeMembership membership) {
+  const NodeId id = topology.find_node(name);
+  if (id == kNoNode) return make_refusal("the cluster has no node {:?}", name);
+  Topology::Node& node = topology.nodes[id];
+  node.membership = std::max(node.membership, membership);
+  return node.membership > NodeMembership::kActive ? check_no_replicas(topology, id) : absl::OkStatus();
+}
+
+absl::Status permit_sites(Topology& topology,
+                          const std::map<std::string, std::vector<std::string>>& site_names) {
+  for (Topology::Shard& shard : topology.shards) {
+    const auto entry = site_names.find(topology.sites[shard.home_site].name);
+    if (entry == site_names.end()) continue;
+    std::vector<SiteId>& sites = shard.permitted_sites;
+    sites.clear();
+    if (std::ranges::count(entry->second, kAllSites) > 0) continue;
+    for (const std::string& name : entry->second) {
+      const std::optional<SiteId> site = topology.find_site(name);
+      if (!site) return make_refusal("the cluster has no site {:?}; add a node there first", name);
+      sites.push_back(*site);
+    }
+    if (sites.empty()) {
+      for (const NodeId node : shard.replicas) sites.push_back(topology.nodes[node].site);
+    }
+    std::sort(sites.begin(), sites.end());
+    sites.erase(std::unique(sites.begin(), sites.end()), sites.end());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_permitted_sites(const Topology& topology) {
+  for (ShardId id = 0; id < topology.shards.size(); ++id) {
+    const Topology::Shard& shard = topology.shards[id];
+    for (const NodeId node : shard.replicas) {
+      const SiteId site = topology.nodes[node].site;
+      if (shard.may_use_site(site)) continue;
+      return make_refusal(
+          "shard {} has a replica at site {}, which permitted_sites omits for the shards of site {}", id,
+          topology.sites[site].name, topology.sites[shard.home_site].name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status raise_cluster_version(Topology& topology, ClusterVersion version,
+                                   const std::vector<ClusterVersion>& newest_versions) {
+  if (topology.cluster_version >= version) return absl::OkStatus();
+  for (NodeId node = 0; node < topology.nodes.size(); ++node) {
+    if (!topology.has_node(node)) continue;
+    const std::string& name = topology.nodes[node].name;
+    const ClusterVersion newest = node < newest_versions.size() ? newest_versions[node] : 0;
+    if (newest == 0) {
+      return make_refusal(
+          "node {} is not connected, so it may not support cluster version {}; start it or remove it", name,
+          version);
+    }
+    if (newest < version) {
+      return make_refusal("node {} supports cluster versions up to {}, not {}; upgrade it first", name,
+                          newest, version);
+    }
+  }
+  topology.cluster_version = version;
+  return absl::OkStatus();
+}
+
+}  // namespace tideline

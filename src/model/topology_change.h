@@ -1,0 +1,44 @@
+// The changes that an operator can make to a topology. Each is idempotent, so that it can be repeated after
+// an unknown outcome. A refusal names its cause, and may leave the topology partly changed.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "model/topology.h"
+
+namespace tideline {
+
+// In a list of permitted sites, it stands for all sites, also those added later.
+constexpr std::string_view kAllSites = "*";
+
+struct NodeRegistration {
+  std::string name;
+  std::string site;
+  std::string peer_address;
+  std::string client_address;
+};
+
+// Adds a node as kJoining, and its site if that is new. For a node that is still kJoining, it replaces the
+// addresses.
+absl::Status register_node(Topology& topology, const NodeRegistration& registration);
+
+// Advances the node `name` to `membership`, unless it is already there or beyond.
+absl::Status advance_membership(Topology& topology, std::string_view name, NodeMembership membership);
+
+// `site_names` has, by the name of a home site, the sites that its shards may use. An empty list permits only
+// the sites of each shard's present replicas. The shards of other home sites stay unchanged.
+absl::Status permit_sites(Topology& topology,
+                          const std::map<std::string, std::vector<std::string>>& site_names);
+// Fails if a replica is at a site that its shard may not use.
+absl::Status check_permitted_sites(const Topology& topology);
+
+// `newest_versions` has, by NodeId, the newest cluster version that each node supports, or 0 if that is
+// unknown.
+absl::Status raise_cluster_version(Topology& topology, ClusterVersion version,
+                                   const std::vector<ClusterVersion>& newest_versions);
+
+}  // namespace tideline

@@ -1,0 +1,83 @@
+#include "server/topology/topology_changer.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "model/topology_change.h"
+#include "storage/io/checksum.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kAnswerPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+// Also bounds how long the destructor waits.
+constexpr Duration kActivationTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+TopologyChanger::TopologyChanger(NodeRuntime& runtime) : runtime_(runtime) {
+  if (runtime_.get_topology().nodes[runtime_.get_options().node].membership == NodeMembership::kJoining)
+    activation_thread_ = std::jthread([this](const std::stop_token& token) { activate_node(token); });
+}
+
+absl::Status TopologyChanger::change_topology(const TopologyUpdate::Change& change, Time deadline) {
+  const std::lock_guard lock(mutex_);
+  TopologyCache& cache = runtime_.get_topology_cache();
+  TopologyUpdate update(runtime_.get_config().cluster_id, *cache.get_topology(), change,
+                        generate_unique_id());
+  Cause cause = Cause::kNone;
+  while (can_continue(deadline)) {
+    const std::optional<std::string> bytes = execute_transaction(update.make_transaction(), deadline);
+    Answer answer;
+    if (!bytes || !decode(*bytes, answer)) break;
+    if (const std::optional<absl::Status> result = update.handle_answer(answer)) {
+      const absl::Status adoption = cache.adopt_topology(update.get_topology());
+      return result->ok() ? adoption : *result;
+    }
+    if (answer.verdict.outcome == Outcome::kCommitted) continue;
+    cause = answer.verdict.cause;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return absl::UnavailableError(
+      fmt::format("shard 0, which stores the topology, has not confirmed the change{}",
+                  cause == Cause::kNone ? "" : fmt::format(" ({})", get_name(cause))));
+}
+
+bool TopologyChanger::can_continue(Time deadline) const {
+  return runtime_.get_state() == NodeState::kServing && read_monotonic_clock() < deadline;
+}
+
+std::optional<std::string> TopologyChanger::execute_transaction(const Transaction& transaction,
+                                                                Time deadline) {
+  const uint16_t queue_index = runtime_.get_system_queue_index();
+  runtime_.get_worker(runtime_.get_worker_index(0))
+      .post_sends({queue_index, encode(SendHeader{.slot = ++last_slot_, .origin = 0}, encode(transaction))});
+  std::optional<std::string> final_answer;
+  while (!final_answer && can_continue(deadline)) {
+    std::this_thread::sleep_for(kAnswerPollInterval);
+    std::vector<AnswerBatch> batches;
+    runtime_.get_answer_queue(queue_index).pop_all(batches);
+    for (const AnswerBatch& batch : batches) {
+      Decoder decoder(batch.answers.get_view());
+      for (const uint32_t slot : batch.slots) {
+        Answer answer;
+        TIDELINE_CHECK(decoder.read(answer));
+        runtime_.get_queued_result_limit().release_results(answer);
+        if (slot == last_slot_ && answer.is_final) final_answer = encode(answer);
+      }
+    }
+  }
+  return final_answer;
+}
+
+void TopologyChanger::activate_node(const std::stop_token& stop_token) {
+  const auto activate = [this](Topology& topology) {
+    return advance_membership(topology, runtime_.get_node_config().name, NodeMembership::kActive);
+  };
+  while (!stop_token.stop_requested() &&
+         !change_topology(activate, read_monotonic_clock() + kActivationTimeout).ok())
+    std::this_thread::sleep_for(kRetryDelay);
+}
+
+}  // namespace tideline

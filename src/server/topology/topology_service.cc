@@ -1,0 +1,131 @@
+#include "server/topology/topology_service.h"
+
+#include <fmt/format.h>
+
+#include "model/topology_change.h"
+#include "server/frontend/call.h"
+#include "server/logging.h"
+#include "server/topology/topology_changer.h"
+#include "tideline/v1/topology.grpc.pb.h"
+
+namespace tideline {
+namespace {
+
+using Request = v1::ChangeTopologyRequest;
+
+constexpr Duration kMaxChangeTime = std::chrono::seconds(30);
+// A DNS name and a port.
+constexpr size_t kMaxAddressBytes = 260;
+
+absl::Status add_node(Topology& topology, const Request::NewNode& node) {
+  for (const std::string& name : {node.name(), node.site()}) {
+    if (const std::string error = find_name_error(name); !error.empty())
+      return absl::InvalidArgumentError(error);
+  }
+  for (const std::string& text : {node.peer_address(), node.client_address()}) {
+    const std::optional<Address> address = parse_address(text);
+    if (!address || address->is_wildcard() || address->to_string() != text || text.size() > kMaxAddressBytes)
+      return absl::InvalidArgumentError(
+          fmt::format("{:?} is not a reachable HOST:PORT", text.substr(0, kMaxAddressBytes)));
+  }
+  return register_node(topology, {node.name(), node.site(), node.peer_address(), node.client_address()});
+}
+
+absl::Status set_permitted_sites(Topology& topology, const Request::PermittedSites& request) {
+  std::map<std::string, std::vector<std::string>> site_names;
+  for (const auto& [home_site, list] : request.by_home_site())
+    site_names[home_site].assign(list.names().begin(), list.names().end());
+  const absl::Status status = permit_sites(topology, site_names);
+  return status.ok() ? check_permitted_sites(topology) : status;
+}
+
+class TopologyService final : public v1::TopologyAdmin::Service {
+ public:
+  TopologyService(NodeRuntime& runtime, Authorizer& authorizer)
+      : runtime_(runtime), authorizer_(authorizer), changer_(runtime) {}
+
+  grpc::Status GetTopology(grpc::ServerContext* context, const v1::GetTopologyRequest* request,
+                           v1::TopologyResponse* response) override {
+    grpc::Status permission = authorizer_.check_caller(*context, CertificateRole::kNode).status;
+    if (permission.ok()) describe_topology(request->min_version(), *response);
+    return permission;
+  }
+
+  grpc::Status ChangeTopology(grpc::ServerContext* context, const Request* request,
+                              v1::TopologyResponse* response) override {
+    grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
+    if (status.ok()) status = check_serving(runtime_);
+    if (!status.ok()) return status;
+    if (const std::string& cluster_id = runtime_.get_config().cluster_id;
+        request->cluster_id() != cluster_id) {
+      return {grpc::StatusCode::UNAVAILABLE, fmt::format("node {} of cluster {} answers there",
+                                                         runtime_.get_node_config().name, cluster_id)};
+    }
+    log_event("topology change requested",
+              {{"request", request->ShortDebugString()}, {"client", context->peer()}});
+    // The last quarter of the caller's time is for the answer's way back.
+    const auto remaining_time =
+        std::chrono::duration_cast<Duration>(context->deadline() - std::chrono::system_clock::now());
+    status = make_grpc_status(
+        changer_.change_topology([&](Topology& topology) { return apply_change(*request, topology); },
+                                 read_monotonic_clock() + std::min(kMaxChangeTime, remaining_time / 4 * 3)));
+    if (status.ok()) describe_topology(/*min_version=*/0, *response);
+    return status;
+  }
+
+ private:
+  void describe_topology(uint64_t min_version, v1::TopologyResponse& response) const {
+    const std::shared_ptr<const Topology> topology = runtime_.get_current_topology();
+    response.set_cluster_id(runtime_.get_config().cluster_id);
+    response.set_version(topology->version);
+    response.set_newest_cluster_version(runtime_.get_options().versions.newest);
+    if (topology->version >= min_version) response.set_topology(encode(*topology));
+  }
+
+  // A session's version is the lower of the newest ones of its two nodes, and this node is checked too.
+  std::vector<ClusterVersion> list_newest_versions() const {
+    std::vector<ClusterVersion> versions;
+    const std::vector<LinkState> links = runtime_.get_peer_exchange().get_links();
+    const std::vector<PeerStatistics> peers = runtime_.get_peer_exchange().get_statistics();
+    for (size_t node = 0; node < links.size(); ++node)
+      versions.push_back(links[node].is_connected ? peers[node].negotiated_version : 0);
+    versions[runtime_.get_options().node] = runtime_.get_options().versions.newest;
+    return versions;
+  }
+
+  absl::Status apply_change(const Request& request, Topology& topology) const {
+    switch (request.change_case()) {
+      case Request::kAddNode:
+        return add_node(topology, request.add_node());
+      case Request::kStopNode:
+        return advance_membership(topology, request.stop_node(), NodeMembership::kLeaving);
+      case Request::kRemoveNode:
+        return advance_membership(topology, request.remove_node(), NodeMembership::kRemoved);
+      case Request::kPermitSites:
+        return set_permitted_sites(topology, request.permit_sites());
+      case Request::kRaiseClusterVersion:
+        if (request.raise_cluster_version() > runtime_.get_options().versions.newest) {
+          return absl::FailedPreconditionError(
+              fmt::format("node {} supports cluster versions up to {}, not {}; upgrade it first",
+                          runtime_.get_node_config().name, runtime_.get_options().versions.newest,
+                          request.raise_cluster_version()));
+        }
+        return raise_cluster_version(topology, static_cast<ClusterVersion>(request.raise_cluster_version()),
+                                     list_newest_versions());
+      default:
+        return absl::InvalidArgumentError("the request has no change that this release knows");
+    }
+  }
+
+  NodeRuntime& runtime_;
+  Authorizer& authorizer_;
+  TopologyChanger changer_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> make_topology_service(NodeRuntime& runtime, Authorizer& authorizer) {
+  return std::make_unique<TopologyService>(runtime, authorizer);
+}
+
+}  // namespace tideline
