@@ -22,7 +22,7 @@ class CommandsTest : public ProgramFixture {
 TEST_F(CommandsTest, NamesTheCauseOfBadInput) {
   EXPECT_THAT(run_program({"--version"}), is_success("tideline "));
   EXPECT_THAT(run_program({"stauts"}), is_failure(R"(unknown command "stauts"; did you mean "status"?)"));
-  EXPECT_THAT(run_program({"cluster"}), is_failure("expected a command (up, down, fault)"));
+  EXPECT_THAT(run_program({"cluster"}), is_failure("expected a command (up, down, add-node, fault)"));
   EXPECT_THAT(run_on_cluster({"cluster", "fault", "kil", "tokyo"}), is_failure(R"(did you mean "kill"?)"));
   EXPECT_THAT(run_program({"status"}), is_failure("pass --dir, --config or --endpoint"));
   EXPECT_THAT(run_program({"status", "--endpoint", "host"}), is_failure("expected HOST:PORT"));

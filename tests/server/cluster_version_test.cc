@@ -65,6 +65,11 @@ TEST_F(ClusterVersionTest, UpgradeDowngradeAndSwitchConfirmEachRequestOnce) {
         commit_count_);
     EXPECT_EQ(cluster_.get_status(node).counters().at("malformed_messages"), 0);
   }
+  // Node 2 has learned of the next version only from the messages of node 1, and may have stored epochs of
+  // it.
+  cluster_.stop_node(2);
+  EXPECT_THAT([&] { cluster_.start_node(2, kCurrentRelease); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("cannot be undone")));
 }
 
 TEST_F(ClusterVersionTest, StatusNamesTheVersionsOfARefusedPeer) {

@@ -10,6 +10,7 @@ set(test_properties PROCESSORS 2)
 # Its promise holds while the disks and the CPU keep up, which the load of other tests can prevent.
 set(serial_tests ProcessFaultTest.RollingRestartAbortsNothing)
 add_component_test(system tideline_chaos tideline_health_proto)
-add_dependencies(system_test tideline disk_fault_preload)
+add_dependencies(system_test tideline tideline-next-version disk_fault_preload)
 target_compile_definitions(system_test PRIVATE TIDELINE_PROGRAM="$<TARGET_FILE:tideline>"
+                                               TIDELINE_NEXT_PROGRAM="$<TARGET_FILE:tideline-next-version>"
                                                TIDELINE_DISK_FAULT_PRELOAD="$<TARGET_FILE:disk_fault_preload>")

@@ -1,0 +1,132 @@
+// A node of a new site joins nodes that run inside this process.
+#include <fstream>
+
+#include "admin/admin_client.h"
+#include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
+#include "base/throw_on_error.h"
+#include "cluster/ports.h"
+#include "server/provisioning.h"
+#include "server/test_client.h"
+#include "storage/topology_file.h"
+
+namespace tideline {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class TopologyTest : public testing::Test {
+ protected:
+  // The new site and its node come first in the file, so no id equals the cluster's.
+  TopologyTest() {
+    grown_config_.sites.insert(grown_config_.sites.begin(),
+                               {.name = "new", .prefixes = {"new/"}, .followers = {1, 2}});
+    for (NodeConfig& node : grown_config_.nodes) ++node.site;
+    NodeConfig node{.name = "new-1",
+                    .data_directory = directory_.get_path() / "new",
+                    .resources = grown_config_.nodes[0].resources};
+    grown_config_.nodes.insert(grown_config_.nodes.begin(), node);
+    assign_free_ports(grown_config_, grown_config_.nodes[0]);
+    grown_config_.nodes[0].peer.advertised = grown_config_.nodes[0].peer.listen;
+  }
+
+  void add_node() {
+    const NodeConfig& node = grown_config_.nodes[0];
+    client_.add_node({node.name, "new", node.peer.advertised.to_string(), node.client.advertised.to_string()},
+                     kTestTimeout);
+  }
+
+  v1::ClusterDescription describe_cluster(NodeId node) {
+    v1::ClusterDescription description;
+    EXPECT_TRUE(v1::Tideline::NewStub(cluster_.connect_to_node(node))
+                    ->Describe(make_context().get(), {}, &description)
+                    .ok());
+    return description;
+  }
+
+  TestCluster cluster_;
+  TemporaryDirectory directory_;
+  ClusterConfig grown_config_ = cluster_.get_config();
+  TopologyClient client_{cluster_.get_config(), make_admin_credentials({}, "")};
+};
+
+TEST_F(TopologyTest, NodeOfANewSiteJoinsServesAndIsDescribed) {
+  cluster_.start_all_nodes();
+  ASSERT_EQ(execute_transaction(cluster_.connect_to_node(0), make_put("new/1", "before")).outcome(),
+            v1::COMMITTED);
+  EXPECT_THAT(AdminClient(grown_config_).collect_status().list_warnings(),
+              ElementsAre(HasSubstr("has not added it")));
+  EXPECT_THAT(join_cluster(grown_config_, 0, client_.fetch_topology()).ToString(),
+              HasSubstr("run `tideline add-node`"));
+
+  add_node();
+  const AdminClient admin(cluster_.get_config());
+  EXPECT_THAT(admin.wait_until_healthy(kTestTimeout).list_warnings(),
+              ElementsAre(HasSubstr("new-1 was added, but has not joined")));
+  EXPECT_EQ(describe_cluster(1).nodes_size(), 3);
+
+  throw_on_error(join_cluster(grown_config_, 0, client_.fetch_topology()));
+  std::atomic<bool> is_removed = false;
+  auto server =
+      get_value_or_throw(start_server(grown_config_, {.node = 0, .on_removal = [&] { is_removed = true; }}));
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node)
+    ASSERT_TRUE(wait_until([&] { return describe_cluster(node).nodes_size() == 4; }));
+  EXPECT_EQ(describe_cluster(1).nodes(3).client_address(),
+            grown_config_.nodes[0].client.advertised.to_string());
+  EXPECT_THAT(admin.wait_until_healthy(kTestTimeout).list_warnings(), IsEmpty());
+  const auto channel =
+      open_channel(grown_config_.nodes[0].client.advertised, grpc::InsecureChannelCredentials());
+  EXPECT_EQ(execute_transaction(channel, make_get("new/1")).results(0).bytes_value(), "before");
+  EXPECT_THAT(join_cluster(grown_config_, 0, client_.fetch_topology()).ToString(),
+              HasSubstr("run `tideline rebuild`"));
+  EXPECT_EQ(fetch_cluster_config(grown_config_).make_topology().shards,
+            cluster_.get_config().make_topology().shards);
+
+  client_.set_permitted_sites({{"a", {"a", "b", "c", "new"}}}, kTestTimeout);
+  EXPECT_TRUE(client_.fetch_topology().shards[0].may_use_site(3));
+  EXPECT_FALSE(client_.fetch_topology().shards[1].may_use_site(3));
+  EXPECT_THROW(client_.set_permitted_sites({{"a", {"a", "b", "new"}}}, kTestTimeout), std::runtime_error);
+
+  std::jthread owner([&] {
+    EXPECT_TRUE(wait_until([&] { return is_removed.load(); }));
+    server.reset();
+  });
+  client_.remove_node("new-1", kTestTimeout);
+  ASSERT_TRUE(wait_until([&] { return describe_cluster(2).sites_size() == 3; }));
+  EXPECT_EQ(admin.wait_until_healthy(kTestTimeout).nodes.size(), 3);
+}
+
+TEST_F(TopologyTest, DamagedCopiesOfTheSavedTopologyAreRepaired) {
+  cluster_.start_all_nodes();
+  add_node();
+  const ClusterConfig& config = cluster_.get_config();
+  const std::filesystem::path directory = config.nodes[1].data_directory;
+  const auto is_saved = [&] {
+    const auto saved = get_value_or_throw(read_topology_file(directory, config.cluster_id, {}));
+    return saved && saved->topology.nodes.size() == 4;
+  };
+  ASSERT_TRUE(wait_until(is_saved));
+  for (const std::vector<std::string>& names :
+       {std::vector<std::string>{"data/topology"}, {"topology", "data/topology"}}) {
+    cluster_.stop_node(1);
+    for (const std::string& name : names) std::ofstream(directory / name, std::ios::app) << "damage";
+    EXPECT_EQ(is_saved(), names.size() == 1);
+    cluster_.start_all_nodes();
+    EXPECT_TRUE(wait_until([&] {
+      return is_saved() && read_file(directory / "topology") == read_file(directory / "data/topology");
+    }));
+  }
+}
+
+TEST_F(TopologyTest, ChangeWithoutAQuorumOfShardZeroFailsWithItsCause) {
+  cluster_.start_node(0);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(0).state() == v1::NodeStatus::SERVING; }));
+  EXPECT_THAT([&] { client_.remove_node("b-1", Duration(0)); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("it is safe to repeat the command")));
+  EXPECT_EQ(client_.fetch_topology().version, 1);
+}
+
+}  // namespace
+}  // namespace tideline
