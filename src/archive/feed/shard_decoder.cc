@@ -1,6 +1,7 @@
 #include "archive/feed/shard_decoder.h"
 
 #include "archive/archive_error.h"
+#include "model/limits.h"
 
 namespace tideline::archive {
 namespace {
@@ -61,6 +62,7 @@ void ShardDecoder::observe_commit(const CommitRecord& record) {
 }
 
 void ShardDecoder::add_row(const RowKey& key, const Value& value, const RowVersion& version) {
+  if (is_system_partition(key.partition)) return;
   // A consumer may already have a cursor beyond this row.
   if (version.clock <= resolved_clock_)
     throw_error("the log has a row at clock {}, after resolving clock {}", version.clock, resolved_clock_);
