@@ -1,4 +1,6 @@
 // Adding and removing nodes, and rolling upgrades, through the commands and under the checker's load.
+#include <absl/cleanup/cleanup.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cluster/cluster_directory.h"
@@ -181,12 +183,15 @@ TEST_F(MembershipTest, RestoreOfAGrownClusterIgnoresItsStoredTopology) {
   ASSERT_THAT(run_on_cluster({"cluster", "add-node", "virginia"}), is_success());
   ASSERT_THAT(run_on_cluster({"backup", "--to", "archive"}), is_success());
   ASSERT_THAT(run_program({"restore", "--from", "archive", "--dir", "restored"}), is_success());
-  const auto restored = LocalCluster::start_in_directory(
-      cluster_->get_directory() / "restored", chaos::apply_chaos_defaults({.program = TIDELINE_PROGRAM}));
+  const absl::Cleanup stop_cluster = [&] {
+    run_program({"cluster", "down", "--force", "--dir", "restored"});
+  };
+  ASSERT_THAT(
+      run_program({"cluster", "up", "--dir", "restored", "--workers", "1", "--round-trip-scale", "0.1"}),
+      is_success());
   EXPECT_THAT(run_program({"get", "virginia/alice", "balance", "--dir", "restored"}), is_success("100"));
   EXPECT_THAT(run_program({"cluster", "add-node", "virginia", "--dir", "restored"}),
               is_success("virginia-2 serves"));
-  LocalCluster::stop_directory(restored->get_directory(), StopMode::kKill);
 }
 
 }  // namespace

@@ -33,7 +33,10 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
                                                 std::function<void(const Send&)> on_update,
                                                 std::optional<ShardId> worker_shard, ClientId client,
                                                 bool is_provisional_declined) {
-  const absl::Status status = validate_transaction(transaction);
+  // A node's own transactions do not pass its front end.
+  const bool is_system =
+      !transaction.operations.empty() && is_system_partition(transaction.operations[0].partition);
+  const absl::Status status = is_system ? absl::OkStatus() : validate_transaction(transaction);
   require_condition(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
   SendHandle send = sends_.start_send(gateway, transaction, std::move(on_update));
   SimulatedNode& node = get_node(gateway);
