@@ -43,6 +43,7 @@ class Worker::State {
     for (Decoder messages(packet); !messages.is_empty();) {
       std::string_view bytes;
       if (!messages.read(bytes) || !receive_message(sender, bytes)) ++services.counters.malformed_messages;
+      if (arrived_piece_count_ >= kPieceBatchSize) run_arrived_pieces();
       if (const std::optional<ShardId> shard = services.tracker.get_contradicted_shard()) {
         return host_.stop_node(fmt::format(
             "shard {} has continued without epochs that this process has seen confirmed, so other nodes were "
@@ -69,7 +70,6 @@ class Worker::State {
 
   Time finish_iteration() {
     services.clock.next_wakeup = Time::max();
-    services.admission.iteration_result_bytes = 0;
     iteration_read_bytes_ = 0;
     read_server.begin_iteration();
     const bool is_heartbeat = services.clock.now >= next_heartbeat_;
@@ -91,6 +91,8 @@ class Worker::State {
     if (services.outbox.has_loopback_messages() || read_server.has_ready_reads())
       services.clock.request_wakeup(services.clock.now);
     services.clock.request_wakeup(gateway.run_timers());
+    services.admission.iteration_result_bytes = 0;
+    arrived_piece_count_ = 0;
     submit_log_batch();
     services.outbox.send_packets(host_);
     if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) rotate_replicas();
@@ -109,8 +111,18 @@ class Worker::State {
  private:
   // Large reads can complete as fast as the worker takes them, which would postpone its heartbeats.
   static constexpr size_t kMaxIterationReadBytes = size_t{4} << 20;
-  // A burst of sends is passed on in parts of this size, so that the loopback buffer is not copied to grow.
-  static constexpr size_t kMaxLoopbackBytes = size_t{128} << 10;
+  // A burst of sends is passed on in parts of this size, which stay in the first-level cache.
+  static constexpr size_t kMaxLoopbackBytes = size_t{4} << 10;
+  // A piece takes about 2 KiB. This many reuse cached memory, and still overlap the misses of their rows.
+  static constexpr size_t kPieceBatchSize = 16;
+
+  void run_arrived_pieces() {
+    arrived_piece_count_ = 0;
+    for (const auto& replica : replicas) {
+      if (Leader* leader = replica->get_leader(); leader != nullptr && leader->has_work())
+        leader->run_pieces();
+    }
+  }
 
   void receive_loopback_messages() {
     services.outbox.take_loopback_messages(loopback_packet_);
@@ -141,6 +153,9 @@ class Worker::State {
           if (!decode(fields, message)) return false;
         }
       }
+      if constexpr (
+          requires { message.transaction; } || requires { message.piece; })
+        ++arrived_piece_count_;
       if constexpr (Message::kSchema.route == Route::kAllWorkers ||
                     Message::kSchema.route == Route::kGateway) {
         return route_message(sender, message);
@@ -408,6 +423,7 @@ class Worker::State {
   bool is_relayed_ = false;
   Time next_heartbeat_;
   size_t replica_rotation_ = 0;
+  size_t arrived_piece_count_ = 0;
   uint64_t announced_stamp_clock_ = 0;
   // The results of background reads that this iteration has taken from the stores.
   size_t iteration_read_bytes_ = 0;

@@ -31,9 +31,16 @@ struct Cut {
 class DependencyVector {
  public:
   void add_position(const Position& position) {
-    auto* entry = std::lower_bound(entries_.begin(), entries_.end(), position, has_lower_key);
-    if (entry == entries_.end() || has_lower_key(position, *entry)) {
-      entries_.insert(entry, position);
+    // Most vectors have one or two entries.
+    Position* entry = entries_.begin();
+    while (entry != entries_.end() && has_lower_key(*entry, position)) ++entry;
+    if (entry == entries_.end()) {
+      entries_.push_back(position);
+    } else if (has_lower_key(position, *entry)) {
+      const Position last = entries_.back();
+      std::copy_backward(entry, entries_.end() - 1, entries_.end());
+      *entry = position;
+      entries_.push_back(last);
     } else if (entry->index < position.index) {
       *entry = position;
     }
@@ -41,10 +48,20 @@ class DependencyVector {
   void merge_vector(const DependencyVector& other) {
     for (const Position& position : other) add_position(position);
   }
-  void erase_if(const auto& predicate) {
-    entries_.erase(std::remove_if(entries_.begin(), entries_.end(), predicate), entries_.end());
+  [[gnu::always_inline]] void erase_if(const auto& predicate) {
+    Position* kept_end = entries_.begin();
+    size_t erased_count = 0;
+    for (const Position& position : entries_) {
+      if (predicate(position)) {
+        ++erased_count;
+      } else {
+        *kept_end++ = position;
+      }
+    }
+    for (; erased_count > 0; --erased_count) entries_.pop_back();
   }
-  void clear() { entries_.erase(entries_.begin(), entries_.end()); }
+  // Returns to the inline storage, because each copy of an allocated vector allocates too.
+  void clear() { entries_.clear(); }
   bool is_empty() const { return entries_.empty(); }
   const Position* begin() const { return entries_.begin(); }
   const Position* end() const { return entries_.end(); }
