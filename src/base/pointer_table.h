@@ -22,6 +22,10 @@ class PointerTable {
   size_t get_size() const { return size_; }
   void prefetch_entry(uint64_t hash) const { prefetch_memory(&slots_[get_home(hash)]); }
 
+  // Returns the first object with `hash`, or null, without reading any object.
+  auto* find_candidate(uint64_t hash) const {
+    return find_object(hash, [](const auto& /*object*/) { return true; });
+  }
   // Returns the first object with `hash` for which `is_match` is true, or null.
   auto* find_object(uint64_t hash, const auto& is_match) const {
     size_t index = get_home(hash);

@@ -6,6 +6,9 @@ namespace tideline {
 
 constexpr size_t kCacheLineBytes = 64;
 
+// The dependent loads of a look-up. A batch of look-ups finishes each stage before it starts the next.
+enum class PrefetchStage : bool { kTableEntry, kObject };
+
 // Starts to load the cache line of `address`, which need not be valid.
 inline void prefetch_memory(const void* address) {
   __builtin_prefetch(address);

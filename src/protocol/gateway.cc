@@ -152,11 +152,17 @@ void Gateway::cancel_reads(std::span<const uint64_t> requests) {
   if (!cancelled.ids.empty()) context_.outbox.broadcast_message(cancelled);
 }
 
+void Gateway::prefetch_send(uint64_t id, PrefetchStage stage) const {
+  if (id - first_id_ >= sends_.size()) return;
+  const std::unique_ptr<Send>& entry = sends_[id - first_id_];
+  stage == PrefetchStage::kTableEntry ? prefetch_memory(&entry) : prefetch_object(entry.get());
+}
+
 void Gateway::handle_report(const Report& report) {
+  context_.record_stamp(report.answer.verdict.stamp.clock);
   Send* found_send = find_send(report.send_id);
   if (found_send == nullptr) return;
   Send& send = *found_send;
-  prefetch_object(&send);
   const Verdict& verdict = report.answer.verdict;
   if (send.lacks_proofs() && verdict.outcome == Outcome::kAborted) return finish_send(send, report.answer);
   if (send.is_decided) return;
@@ -180,7 +186,7 @@ void Gateway::handle_report(const Report& report) {
   }
   send.is_decided = true;
   send.answer = report.answer;
-  send.results = verdict.results;
+  if (!verdict.results.empty()) send.results = verdict.results;
   if (has_large_results) result_pool_.add_bytes(send.origin, send.results.size());
   send.answer.verdict.results = send.results;
   if (report.required_proofs.proof_count > 0) {

@@ -18,7 +18,7 @@
 
 namespace tideline {
 
-class Gateway {
+class Gateway final : public LocalGateway {
  public:
   // `result_pool` bounds the large results that wait for their confirmation.
   Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& result_pool, uint16_t worker_index,
@@ -28,7 +28,8 @@ class Gateway {
   void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction);
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
-  void handle_report(const Report& report);
+  void handle_report(const Report& report) override;
+  void prefetch_send(uint64_t id, PrefetchStage stage) const override;
   void handle_lock_proof(const LockProof& proof);
   // Handles a ReturnedSubmit.
   void keep_submit(const Submit& submit);

@@ -103,6 +103,7 @@ void Leader::cancel_pieces(absl::FunctionRef<bool(const SendAddress&)> is_cancel
 }
 
 void Leader::forward_pieces() {
+  participant_.apply_decisions();
   open_attempts_.return_open_sends();
   origin_.start_retries();
   executor_.remove_pieces([&](Piece& piece) {

@@ -60,10 +60,13 @@ class Leader : private OpenRecordVisitor {
 
   void run_timers();
   void run_pieces() {
+    participant_.apply_decisions();
     origin_.start_retries();
     executor_.run_pieces();
   }
-  bool has_work() const { return executor_.has_work() || open_attempts_.has_retries(); }
+  bool has_work() const {
+    return executor_.has_work() || open_attempts_.has_retries() || participant_.has_decisions();
+  }
   // Seals the open epoch if it is due, and sends epochs. The replica may step down.
   void replicate_epochs();
   // Returns an impairment that only a leader can measure.

@@ -27,6 +27,7 @@ class Worker::State {
         replicas_by_shard_(services.topology.shards.size()),
         submit_queue_(services.commit, replicas_by_shard_),
         next_heartbeat_(now) {
+    services.reporter.set_local_gateway(gateway);
     for (ReplicaDisk& disk : disks) {
       const ShardId id = disk.shard;
       VersionedReader& reader = disk.store->get_versioned_reader();
@@ -279,7 +280,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const StampAnnouncement& announcement) {
-    record_stamp(announcement.clock);
+    services.commit.record_stamp(announcement.clock);
     return true;
   }
 
@@ -309,7 +310,6 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const Report& report) {
-    record_stamp(report.answer.verdict.stamp.clock);
     gateway.handle_report(report);
     return true;
   }
@@ -357,11 +357,6 @@ class Worker::State {
       }
     }
     if (!publications_.entries.empty()) services.outbox.broadcast_message(publications_);
-  }
-
-  void record_stamp(uint64_t clock) {
-    services.clock.highest_stamp_clock = std::max(services.clock.highest_stamp_clock, clock);
-    services.outbox.pass_on_stamp(clock);
   }
 
   // A stamp of another worker is passed on with this one's next messages. So it reaches a leader over any

@@ -23,10 +23,11 @@ struct WorkerServices {
         outbox(cluster_view, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
                topology.assign_workers(node, config.worker_count), config.versions),
         router(topology.shards.size(), cluster_view, outbox, clock.now, options),
+        reporter(outbox, node, config.worker_index),
         replication{topology, options,         node,        config.start, cluster_view,
                     tracker,  heartbeat_delay, is_stopping, clock,        random,
                     log,      outbox,          host,        *memory,      counters},
-        commit{topology, options, node, clock, cluster_view, tracker, router, outbox, counters},
+        commit{topology, options, node, clock, cluster_view, tracker, router, outbox, reporter, counters},
         admission{topology, options, clock, disk_space, outbox, *memory} {
     outbox.set_nodes(topology);
   }
@@ -57,6 +58,7 @@ struct WorkerServices {
   ClusterView cluster_view;
   Outbox outbox;
   LeaderRouter router;
+  Reporter reporter;
 
   const ReplicationContext replication;
   const CommitContext commit;

@@ -16,6 +16,9 @@ class AttemptTable {
   T* find_object(const AttemptId& id) const {
     return table_.find_object(hash_id(id), [&](const T& object) { return object.get_attempt_id() == id; });
   }
+  void prefetch_entry(const AttemptId& id) const { table_.prefetch_entry(hash_id(id)); }
+  // For prefetching: returns the object that find_object is likely to return, or null.
+  const T* find_candidate(const AttemptId& id) const { return table_.find_candidate(hash_id(id)); }
   T& insert_object(std::unique_ptr<T> object) {
     T& inserted = *object;
     table_.insert_object(hash_id(inserted.get_attempt_id()), std::move(object));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/topology.h"
+#include "protocol/commit/reporter.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/messaging/leader_router.h"
 #include "protocol/options.h"
@@ -21,15 +22,21 @@ struct CommitContext {
   }
   // Returns the clock that the stamps of all shards have about reached.
   uint64_t get_cluster_clock() const { return std::max(clock.wall_clock, cluster_view.get_highest_clock()); }
+  // Makes later stamps of this worker, and of those that it sends transactions to, exceed `stamp_clock`.
+  void record_stamp(uint64_t stamp_clock) const {
+    clock.highest_stamp_clock = std::max(clock.highest_stamp_clock, stamp_clock);
+    outbox.pass_on_stamp(stamp_clock);
+  }
 
   const Topology& topology;
   const ProtocolOptions& options;
   const NodeId node;
-  const WorkerClock& clock;
+  WorkerClock& clock;
   const ClusterView& cluster_view;
   DurabilityTracker& tracker;
   LeaderRouter& router;
   Outbox& outbox;
+  Reporter& reporter;
   Counters& counters;
 };
 

@@ -243,7 +243,8 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
     open_attempts_.report_answer(attempt, answer, evaluation.dependencies, proof_count);
   } else if (context_.cluster_view.get_leader(attempt.id.origin).node != attempt.send.node) {
     // The origin reports too, but that would be a detour.
-    context_.outbox.send_report(attempt.send, answer, evaluation.dependencies, proof_count, attempt.id);
+    context_.reporter.send_report(
+        attempt.send, {attempt.send.id, answer, evaluation.dependencies, {proof_count, attempt.id}});
   }
   attempts_.erase_object(pending);
 }

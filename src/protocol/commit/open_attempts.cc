@@ -21,9 +21,13 @@ std::optional<OpenAttempts::Retry> OpenAttempts::close_attempt(const AttemptId& 
   Retry* open_attempt = find_attempt(id);
   if (open_attempt == nullptr) return std::nullopt;
   Retry attempt = std::move(*open_attempt);
-  attempts_.erase_record(id.sequence);
-  charge_.set_bytes(byte_count_ -= attempt.fields.get_view().size());
+  erase_attempt(id, attempt.fields.get_view().size());
   return attempt;
+}
+
+void OpenAttempts::erase_attempt(const AttemptId& id, size_t field_bytes) {
+  attempts_.erase_record(id.sequence);
+  charge_.set_bytes(byte_count_ -= field_bytes);
 }
 
 void OpenAttempts::return_send(std::string_view fields, const SendProgress& progress) {
@@ -48,8 +52,10 @@ size_t OpenAttempts::get_attempt_bytes(const AttemptId& id) {
 
 void OpenAttempts::report_answer(const Attempt& attempt, const Answer& answer,
                                  const DependencyVector& dependencies, uint16_t proof_count) {
-  close_attempt(attempt.id);
-  context_.outbox.send_report(attempt.send, answer, dependencies, proof_count, attempt.id);
+  if (const Retry* open_attempt = find_attempt(attempt.id))
+    erase_attempt(attempt.id, open_attempt->fields.get_view().size());
+  context_.reporter.send_report(attempt.send,
+                                {attempt.send.id, answer, dependencies, {proof_count, attempt.id}});
 }
 
 void OpenAttempts::report_abort(const Attempt& attempt, const PieceAbort& abort) {

@@ -86,6 +86,10 @@ class OpenAttempts {
   // Returns the bytes that the attempt `id` counts as backlog, or 0 if it is not open here.
   size_t get_attempt_bytes(const AttemptId& id);
 
+  void prefetch_attempt(const AttemptId& id) const {
+    if (id.origin == shard_) attempts_.prefetch_record(id.sequence);
+  }
+
   void queue_retry(Retry retry) { retries_.push_back(std::move(retry)); }
   bool has_retries() const { return !retries_.empty(); }
   std::deque<Retry> take_retries() { return std::exchange(retries_, {}); }
@@ -96,6 +100,7 @@ class OpenAttempts {
   }
   // Removes and returns the attempt `id`, if it is open.
   std::optional<Retry> close_attempt(const AttemptId& id);
+  void erase_attempt(const AttemptId& id, size_t field_bytes);
 
   const CommitContext& context_;
   const ShardId shard_;

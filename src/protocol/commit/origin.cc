@@ -232,9 +232,9 @@ void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
   } else {
     executor_.order_evaluation(evaluation);
   }
-  context_.outbox.send_report(piece.send,
-                              make_final_answer(evaluation.verdict, is_stored, executor_.get_clock()),
-                              evaluation.dependencies);
+  context_.reporter.send_report(
+      piece.send, {piece.send.id, make_final_answer(evaluation.verdict, is_stored, executor_.get_clock()),
+                   evaluation.dependencies});
 }
 
 bool Origin::hold_if_unavailable(OriginPiece& piece) {
@@ -290,7 +290,7 @@ void Origin::send_early_answer(OriginPiece& piece, const Evaluation& evaluation)
       return;
     }
     piece.progress.has_provisional_answer = true;
-    context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict});
+    context_.reporter.send_report(piece.send, {piece.send.id, {.verdict = evaluation.verdict}});
   }
   piece.reservation = evaluation.reserve_amounts();
 }
@@ -352,7 +352,8 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   DependencyVector prepare_position;
   prepare_position.add_position(prepared.position);
   if (is_planted(PlantedBug::abort_on_lost_vote)) prepare_position = request.vote.dependencies;
-  context_.outbox.send_report(piece.send, {.verdict = evaluation.verdict}, prepare_position);
+  context_.reporter.send_report(piece.send,
+                                {piece.send.id, {.verdict = evaluation.verdict}, prepare_position});
 }
 
 }  // namespace tideline

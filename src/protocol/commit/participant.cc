@@ -1,6 +1,11 @@
 #include "protocol/commit/participant.h"
 
 namespace tideline {
+namespace {
+
+constexpr size_t kDecisionBatchSize = 16;
+
+}  // namespace
 
 struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
   ParticipantPiece(Participant& owner, const Attempt& attempt) : owner(owner), attempt(attempt) {}
@@ -115,6 +120,9 @@ Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord&
   executor_.take_locks(
       prepared->locks, prepared->effects, std::move(exclusive_access),
       {{record.attempt.start_timestamp, record.attempt.id}, context_.clock.now + lock_duration});
+  // An origin numbers its attempts consecutively.
+  const AttemptId& attempt = record.attempt.id;
+  prepared_.prefetch_entry({attempt.origin, attempt.origin_term, attempt.sequence + 2});
   return prepared_.insert_object(std::move(prepared));
 }
 
@@ -145,8 +153,38 @@ void Participant::restore_record(RecordId id, const PrepareRecord& record) {
 }
 
 void Participant::handle_decision(const Decision& decision) {
+  prepared_.prefetch_entry(decision.attempt);
+  open_attempts_.prefetch_attempt(decision.attempt);
+  decisions_.push_back(decision);
+  if (decisions_.size() == kDecisionBatchSize || !decision.verdict.results.empty()) apply_decisions();
+}
+
+void Participant::apply_decisions() {
+  if (decisions_.empty()) return;
+  prefetch_decided_objects();
+  for (const Decision& decision : decisions_) finish_attempt(decision);
+  decisions_.clear();
+}
+
+void Participant::prefetch_decided_objects() const {
+  absl::InlinedVector<const Prepared*, kDecisionBatchSize> objects;
+  for (const Decision& decision : decisions_) {
+    const Prepared* prepared = prepared_.find_candidate(decision.attempt);
+    if (prepared == nullptr) continue;
+    // The effects follow it in the arena.
+    prefetch_bytes(prepared, sizeof(Prepared) + 3 * kCacheLineBytes);
+    objects.push_back(prepared);
+  }
+  for (const Prepared* prepared : objects) {
+    if (prepared->locks.has_value()) prepared->locks->prefetch_entry();
+    context_.reporter.prefetch_send(prepared->attempt.send, PrefetchStage::kTableEntry);
+  }
+  for (const Prepared* prepared : objects)
+    context_.reporter.prefetch_send(prepared->attempt.send, PrefetchStage::kObject);
+}
+
+void Participant::finish_attempt(const Decision& decision) {
   if (const Prepared* prepared = prepared_.find_object(decision.attempt)) {
-    prefetch_bytes(prepared, sizeof(Prepared) + 2 * kCacheLineBytes);
     apply_decision(*prepared, decision);
     prepared_.erase_object(*prepared);
   }
@@ -209,6 +247,7 @@ void Participant::send_query(Prepared& prepared) {
 }
 
 void Participant::on_new_term(ShardId shard, Term term) {
+  apply_decisions();
   std::vector<Prepared*> affected;
   for (PreparedList* list : {&querying_, &waiting_, &reading_}) {
     for (Prepared& prepared : *list) {
@@ -220,6 +259,7 @@ void Participant::on_new_term(ShardId shard, Term term) {
 }
 
 void Participant::run_timers() {
+  apply_decisions();
   for (PreparedList* list : {&querying_, &waiting_}) {
     while (!list->empty() && list->front().deadline <= context_.clock.now) send_query(list->front());
   }

@@ -54,7 +54,11 @@ class Participant {
 
   // `fields` is the encoding of `request`. Returns false if the piece is malformed.
   bool handle_prepare_request(const PrepareRequest& request, std::string_view fields);
+  // Most decisions wait for apply_decisions, which overlaps their cache misses: each is about objects that
+  // were last used a round trip ago. It must precede the leader's next piece, timer and epoch.
   void handle_decision(const Decision& decision);
+  void apply_decisions();
+  bool has_decisions() const { return !decisions_.empty(); }
   // Logs and locks the effects of `evaluation`, and fills in `vote`.
   Prepared& prepare_piece(const Attempt& attempt, const Piece& piece, const Evaluation& evaluation,
                           Vote& vote);
@@ -91,6 +95,8 @@ class Participant {
   void await_decision(Prepared& prepared);
   void send_query(Prepared& prepared);
   void release_overdue_reads();
+  void prefetch_decided_objects() const;
+  void finish_attempt(const Decision& decision);
   void apply_decision(const Prepared& prepared, const Decision& decision);
 
   const CommitContext& context_;
@@ -110,6 +116,8 @@ class Participant {
   // Read-only attempts are here instead of in waiting_ or querying_.
   PreparedList reading_;
   Time next_read_check_;
+  // They have no results, so they do not point into their packets.
+  std::vector<Decision> decisions_;
 };
 
 }  // namespace tideline

@@ -127,14 +127,15 @@ void Outbox::forward_packet(const RelayedPacket& relayed) {
   send_message(relayed.destination, 0, relayed, relayed.lane);
 }
 
-void Outbox::send_report(const SendAddress& address, const Answer& answer,
-                         const DependencyVector& dependencies, uint16_t proof_count,
-                         const AttemptId& attempt) {
+void Outbox::send_report(const SendAddress& address, const Report& report) {
   // A gateway ignores the reports of a send after the final one, so only that may overtake others.
-  const bool is_large =
-      answer.is_final && answer.verdict.results.size() > std::min(kSmallOutputBytes, max_uncharged_bytes_);
-  send_to_gateway(address, Report{address.id, answer, dependencies, {proof_count, attempt}},
-                  is_large ? Lane::kResult : Lane::kTransaction);
+  const bool is_large = report.answer.is_final && report.answer.verdict.results.size() >
+                                                      std::min(kSmallOutputBytes, max_uncharged_bytes_);
+  send_to_gateway(address, report, is_large ? Lane::kResult : Lane::kTransaction);
+}
+
+void Outbox::report_abort(const SendAddress& address, Cause cause) {
+  send_report(address, {address.id, make_abort_answer(cause)});
 }
 
 size_t Outbox::get_loopback_bytes() const {

@@ -21,6 +21,7 @@ namespace tideline {
 
 struct Append;
 struct RelayedPacket;
+struct Report;
 
 // True if a message with `envelope` is for `worker_index` of the node that has `shard_workers`.
 inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index,
@@ -97,14 +98,9 @@ class Outbox {
                        Lane lane = Message::kSchema.default_lane) {
     if (address.node < packets_.size()) send_message(address.node, address.worker, message, lane);
   }
-  // Sends a Report to the gateway of `address`. The last two arguments are its ProofRequirement.
-  void send_report(const SendAddress& address, const Answer& answer,
-                   const DependencyVector& dependencies = {}, uint16_t proof_count = 0,
-                   const AttemptId& attempt = {});
+  void send_report(const SendAddress& address, const Report& report);
   // Reports that the send at `address` certainly had no effect.
-  void report_abort(const SendAddress& address, Cause cause) {
-    send_report(address, make_abort_answer(cause));
-  }
+  void report_abort(const SendAddress& address, Cause cause);
 
   // True if a message with `envelope` that arrives at this node is for this worker.
   bool is_for_this_worker(const Envelope& envelope) const {
