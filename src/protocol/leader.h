@@ -90,7 +90,7 @@ class Leader : private OpenRecordVisitor {
     executor_.restore_record(id, record);
   }
   void visit_record(RecordId id, const CommitRecord& record) override {
-    retained_commits_.retain_commit(id, record);
+    retained_commits_.restore_commit(id, record);
   }
 
   FollowerLink* find_link(NodeId node);

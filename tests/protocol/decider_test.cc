@@ -88,7 +88,8 @@ TEST_F(DeciderTest, CommitIsKeptUntilEveryAcknowledgementIsDurable) {
   send_piece();
   send_vote(make_vote(2));
   expect_decisions(Kind::kCommit, {1, 2});
-  for (const ShardId shard : {1, 2}) retained_commits_.handle_acknowledgement({attempt_.id, {shard, 1, 10}});
+  for (const ShardId shard : {1, 2})
+    retained_commits_.handle_acknowledgement({{shard, 1, 10}, {attempt_.id}});
   services.tracker.record_watermark({1, 1, 10});
   run_until_idle();
   decider_.handle_query({attempt_, 2});

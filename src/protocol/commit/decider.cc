@@ -82,6 +82,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
     send_abort(attempt, attempt.id.origin, Decision::Kind::kAbort);
     return true;
   }
+  retained_commits_.prefetch_entry(attempt.id);
   piece->send = attempt.send;
   piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
                       .holds_locks_elsewhere = true,
@@ -226,8 +227,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   }
   CommitRecord record{attempt.id, evaluation.dependencies, evaluation.verdict, tally.get_participants()};
   if (!record.verdict.results.empty()) record.id_holders = tally.get_id_holders();
-  if (writes && !record.participants.empty())
-    retained_commits_.retain_commit(builder_.open_record(record), record);
+  if (writes && !record.participants.empty()) retained_commits_.open_commit(record);
   const Decision::Kind kind = writes              ? Decision::Kind::kCommit
                               : tally.is_stored() ? Decision::Kind::kStored
                                                   : Decision::Kind::kNoWrites;

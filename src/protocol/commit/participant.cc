@@ -189,8 +189,7 @@ void Participant::finish_attempt(const Decision& decision) {
     prepared_.erase_object(*prepared);
   }
   if (decision.kind == Decision::Kind::kCommit)
-    context_.router.send_to_leader(decision.decider,
-                                   Acknowledgement{decision.attempt, builder_.take_position()});
+    acknowledgements_.add_decision(decision, builder_.take_position());
 }
 
 void Participant::apply_decision(const Prepared& prepared, const Decision& decision) {
@@ -260,6 +259,7 @@ void Participant::on_new_term(ShardId shard, Term term) {
 
 void Participant::run_timers() {
   apply_decisions();
+  acknowledgements_.run_timers();
   for (PreparedList* list : {&querying_, &waiting_}) {
     while (!list->empty() && list->front().deadline <= context_.clock.now) send_query(list->front());
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/commit/acknowledgement_queue.h"
 #include "protocol/commit/attempt_table.h"
 #include "protocol/commit/open_attempts.h"
 #include "protocol/execution/executor.h"
@@ -50,7 +51,8 @@ class Participant {
         lag_monitor_(lag_monitor),
         executor_(executor),
         admission_(admission),
-        open_attempts_(open_attempts) {}
+        open_attempts_(open_attempts),
+        acknowledgements_(context) {}
 
   // `fields` is the encoding of `request`. Returns false if the piece is malformed.
   bool handle_prepare_request(const PrepareRequest& request, std::string_view fields);
@@ -106,6 +108,7 @@ class Participant {
   Executor& executor_;
   Admission& admission_;
   OpenAttempts& open_attempts_;
+  AcknowledgementQueue acknowledgements_;
   AttemptTable<Prepared> prepared_;
   // Each Prepared is in one of these four lists. This one waits for its record to be durable.
   PreparedList withholding_;

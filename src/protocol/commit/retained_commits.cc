@@ -11,59 +11,87 @@ Decision make_decision(const CommitRecord& record, const EpochBuilder& decider, 
   return decision;
 }
 
-void RetainedCommits::retain_commit(RecordId id, const CommitRecord& record) {
-  auto commit = std::make_unique<Commit>(*this);
+void RetainedCommits::open_commit(const CommitRecord& record) {
+  const size_t offset = builder_.get_size();
+  const RecordId id = builder_.open_record(record);
+  if (is_planted(PlantedBug::forget_commit_early)) return builder_.append_record(CloseRecord{id});
+  retain_commit(id, record, builder_.get_record_fields(offset));
+}
+
+void RetainedCommits::retain_commit(RecordId id, const CommitRecord& record, std::string_view fields) {
+  auto commit = std::make_unique<Commit>();
+  commit->attempt = record.attempt;
   commit->id = id;
-  commit->record = record;
-  commit->results = record.verdict.results;
-  commit->record.verdict.results = commit->results;
-  await_acknowledgements(*commit);
-  if (is_planted(PlantedBug::forget_commit_early)) context_.tracker.watch_dependencies(*commit);
+  for (const ShardId participant : record.participants) commit->unacknowledged.push_back(participant);
+  commit->unsettled_count = static_cast<uint32_t>(record.participants.size());
+  commit->result_bytes = static_cast<uint32_t>(record.verdict.results.size());
+  commit->fields = ArenaBytes<RetainedCommits>(fields);
+  schedule_resend(*commit);
   commits_.insert_object(std::move(commit));
 }
 
-void RetainedCommits::await_acknowledgements(Commit& commit) {
-  commit.dependencies.clear();
-  commit.unacknowledged = commit.record.participants;
-  schedule_resend(commit);
-}
-
 void RetainedCommits::schedule_resend(Commit& commit) {
-  commit.result_charge =
-      admission_.charge_write_results(commit.unacknowledged.front(), commit.results.size());
+  commit.result_charge = admission_.charge_write_results(commit.unacknowledged.front(), commit.result_bytes);
   commit.resend_deadline = context_.get_resend_deadline(commit.unacknowledged.front());
-  commit.ListHook<Commit>::unlink();
+  commit.unlink();
   unacknowledged_.push_back(commit);
 }
 
-void RetainedCommits::handle_acknowledgement(const Acknowledgement& acknowledgement) {
-  Commit* found_commit = commits_.find_object(acknowledgement.attempt);
-  if (found_commit == nullptr) return;
-  Commit& commit = *found_commit;
-  prefetch_object(&commit);
-  auto* participant =
-      std::find(commit.unacknowledged.begin(), commit.unacknowledged.end(), acknowledgement.position.shard);
-  if (participant == commit.unacknowledged.end()) return;
-  commit.unacknowledged.erase(participant);
-  commit.dependencies.add_position(acknowledgement.position);
-  if (!commit.unacknowledged.empty()) return;
-  commit.ListHook<Commit>::unlink();
-  context_.tracker.watch_dependencies(commit);
+RetainedCommits::CommitVector RetainedCommits::record_acknowledgement(
+    const Acknowledgement& acknowledgement) {
+  for (const AttemptId& attempt : acknowledgement.attempts) commits_.prefetch_entry(attempt);
+  for (const AttemptId& attempt : acknowledgement.attempts) prefetch_object(commits_.find_candidate(attempt));
+  CommitVector commits;
+  for (const AttemptId& attempt : acknowledgement.attempts) {
+    Commit* commit = commits_.find_object(attempt);
+    if (commit == nullptr) continue;
+    ShardList& shards = commit->unacknowledged;
+    ShardId* participant = std::ranges::find(shards, acknowledgement.position.shard);
+    if (participant == shards.end()) continue;
+    *participant = shards.back();
+    shards.pop_back();
+    if (shards.empty()) commit->unlink();
+    commits.push_back(commit);
+  }
+  return commits;
 }
 
-void RetainedCommits::settle_commit(Commit& commit, Durability durability) {
-  if (durability == Durability::kLost) {
-    await_acknowledgements(commit);
-    return;
+void RetainedCommits::handle_acknowledgement(const Acknowledgement& acknowledgement) {
+  const Position& position = acknowledgement.position;
+  CommitVector commits = record_acknowledgement(acknowledgement);
+  const Durability durability = context_.tracker.classify_position(position);
+  if (durability != Durability::kPending || commits.empty())
+    return settle_acknowledgement(position.shard, commits, durability);
+  auto pending = std::make_unique<PendingAcknowledgement>(*this, position.shard, std::move(commits));
+  pending->dependencies.add_position(position);
+  context_.tracker.watch_dependencies(*pending);
+  pending_acknowledgements_.push_back(*pending.release());
+}
+
+void RetainedCommits::PendingAcknowledgement::on_settled(Durability durability) {
+  const std::unique_ptr<PendingAcknowledgement> owned_object(this);
+  for (const Commit* commit : commits) prefetch_object(commit);
+  owner.settle_acknowledgement(participant, commits, durability);
+}
+
+void RetainedCommits::settle_acknowledgement(ShardId participant, const CommitVector& commits,
+                                             Durability durability) {
+  for (Commit* commit : commits) {
+    if (durability == Durability::kLost) {
+      commit->unacknowledged.push_back(participant);
+      schedule_resend(*commit);
+    } else if (--commit->unsettled_count == 0) {
+      builder_.append_record(CloseRecord{commit->id});
+      commits_.erase_object(*commit);
+    }
   }
-  builder_.append_record(CloseRecord{commit.id});
-  commits_.erase_object(commit);
 }
 
 bool RetainedCommits::resend_decision(const AttemptId& attempt, ShardId participant) {
   const Commit* commit = commits_.find_object(attempt);
   if (commit == nullptr) return false;
-  const CommitRecord& record = commit->record;
+  CommitRecord record;
+  TIDELINE_CHECK(decode(commit->fields.get_view(), record));
   if (std::count(record.participants.begin(), record.participants.end(), participant) == 0) return false;
   context_.router.send_to_leader(participant,
                                  make_decision(record, builder_, participant, Decision::Kind::kCommit));
@@ -75,7 +103,7 @@ void RetainedCommits::run_timers() {
     Commit& commit = unacknowledged_.front();
     for (const ShardId participant : commit.unacknowledged) {
       if (context_.cluster_view.is_available(participant, context_.clock.now))
-        resend_decision(commit.record.attempt, participant);
+        resend_decision(commit.attempt, participant);
     }
     schedule_resend(commit);
   }

@@ -186,13 +186,13 @@ struct Decision {
   TIDELINE_FIELDS(attempt, decider, kind, clock, verdict, dependencies, retry_delay_us, proof_count)
 };
 
-// The participant position.shard has logged the decision at or before `position`.
+// The participant position.shard has logged the decisions of `attempts` at or before `position`.
 struct Acknowledgement {
   static constexpr MessageSchema kSchema{63, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
 
-  AttemptId attempt;
   Position position;
-  TIDELINE_FIELDS(attempt, position)
+  absl::InlinedVector<AttemptId, 8> attempts;
+  TIDELINE_FIELDS(position, attempts)
 };
 
 // The leaders of `origins` have seen the announced handover of `term`, and have already sent every attempt

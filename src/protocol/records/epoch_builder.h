@@ -38,6 +38,15 @@ class EpochBuilder {
     return next_record_id_++;
   }
 
+  // Returns the encoded fields of the record that was appended when get_size returned `offset`. They are
+  // valid until the next record.
+  std::string_view get_record_fields(size_t offset) const {
+    Decoder decoder(records_.get_view().substr(offset));
+    std::string_view bytes;
+    // The kind takes one byte.
+    return decoder.read(bytes) ? bytes.substr(1) : bytes;
+  }
+
   RecordId get_next_record_id() const { return next_record_id_; }
   // True if `position` is durable whenever the open epoch is.
   bool is_covered(const Position& position) const {
