@@ -53,6 +53,10 @@ concept Sequence = !Text<T> && requires(T sequence) {
   sequence.emplace_back();
 };
 
+// A type whose varints all take one byte. An encoded enum names its largest value kLast.
+template <typename T>
+concept SingleByte = std::same_as<T, bool> ||(std::is_enum_v<T>&& static_cast<uint64_t>(T::kLast) < 0x80);
+
 // Traverses values and passes their varints and bytes to `Sink`.
 template <typename Sink>
 struct Encoder : Sink, VersionedVisitor {
@@ -68,7 +72,10 @@ struct Encoder : Sink, VersionedVisitor {
 
   template <typename T>
   void encode_value(const T& value) {
-    if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
+    if constexpr (SingleByte<T>) {
+      // The mask lets the compiler omit the code for longer varints.
+      this->put_varint(static_cast<uint64_t>(value) & 0x7F);
+    } else if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
       this->put_varint(static_cast<uint64_t>(value));
     } else if constexpr (std::signed_integral<T>) {
       this->put_varint((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(int64_t{value} >> 63));
@@ -200,6 +207,13 @@ class Decoder : public VersionedVisitor {
   }
   // Like read, but the values must be all that remains.
   [[nodiscard]] bool read_all(auto&... values) { return read(values...) && is_empty(); }
+  // Passes `count` values of T, all of whose fields are unconditional integers, without testing their ranges.
+  template <typename T>
+  [[nodiscard]] bool skip_values(size_t count = 1) {
+    cursor_ = skip_varints(cursor_, end_, count * run_encoder(codec_internal::BoundSink(), T()).varint_count);
+    if (cursor_ == nullptr) mark_invalid();
+    return is_valid_;
+  }
   bool is_empty() const { return cursor_ == end_; }
   std::string_view get_remainder() const { return {cursor_, static_cast<size_t>(end_ - cursor_)}; }
 
@@ -214,8 +228,11 @@ class Decoder : public VersionedVisitor {
  private:
   template <typename T>
   void decode_value(T& value) {
-    if constexpr (std::is_enum_v<T>) {
-      // An encoded enum names its largest value kLast.
+    if constexpr (std::same_as<T, bool>) {
+      value = read_byte(1) != 0;
+    } else if constexpr (codec_internal::SingleByte<T>) {
+      value = static_cast<T>(read_byte(static_cast<uint8_t>(T::kLast)));
+    } else if constexpr (std::is_enum_v<T>) {
       value = static_cast<T>(read_varint(static_cast<uint64_t>(T::kLast)));
     } else if constexpr (std::unsigned_integral<T>) {
       value = static_cast<T>(read_varint(std::numeric_limits<T>::max()));
@@ -234,23 +251,29 @@ class Decoder : public VersionedVisitor {
     }
   }
 
+  uint64_t read_byte(uint8_t max_value) {
+    if (cursor_ == end_ || static_cast<uint8_t>(*cursor_) > max_value) [[unlikely]]
+      return mark_invalid();
+    return static_cast<uint8_t>(*cursor_++);
+  }
+
+  // `max_value` is at least 0x7F.
   uint64_t read_varint(uint64_t max_value) {
-    uint64_t value = 0;
-    if (cursor_ != end_ && static_cast<uint8_t>(*cursor_) < 0x80) [[likely]] {
-      value = static_cast<uint8_t>(*cursor_++);
-    } else {
-      const ParsedVarint varint = parse_varint(cursor_, end_);
-      if (varint.end == nullptr) return mark_invalid();
-      value = varint.value;
-      cursor_ = varint.end;
-    }
-    return value <= max_value ? value : mark_invalid();
+    if (cursor_ != end_ && static_cast<uint8_t>(*cursor_) < 0x80) [[likely]]
+      return static_cast<uint8_t>(*cursor_++);
+    const ParsedVarint varint = parse_varint(cursor_, end_);
+    if (varint.end == nullptr || varint.value > max_value) [[unlikely]]
+      return mark_invalid();
+    cursor_ = varint.end;
+    return varint.value;
   }
 
   // Every element takes at least one byte, so the remaining input bounds a count.
   size_t read_count() {
     const uint64_t count = read_varint(std::numeric_limits<uint64_t>::max());
-    return count <= static_cast<size_t>(end_ - cursor_) ? count : mark_invalid();
+    if (count > static_cast<size_t>(end_ - cursor_)) [[unlikely]]
+      return mark_invalid();
+    return count;
   }
 
   uint64_t mark_invalid() {

@@ -36,9 +36,12 @@ class RingQueue {
   const T& front() const { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
 
-  void push_back(T value) {
+  void push_back(T value) { emplace_back(std::move(value)); }
+  // `arguments` must not refer to an element.
+  template <typename... Arguments>
+  void emplace_back(Arguments&&... arguments) {
     if (size_ == capacity_) set_capacity(std::max(2 * capacity_, kMinCapacity));
-    std::construct_at(&(*this)[size_++], std::move(value));
+    std::construct_at(&(*this)[size_++], std::forward<Arguments>(arguments)...);
   }
   void pop_back() { std::destroy_at(&(*this)[--size_]); }
   void pop_front() {

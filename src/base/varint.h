@@ -43,6 +43,12 @@ inline char* write_varint(char* cursor, uint64_t value) {
     cursor[1] = static_cast<char>(value >> 7);
     return cursor + 2;
   }
+  if (value < 1 << 21) {
+    const auto groups =
+        static_cast<uint32_t>((value & 0x7F) | (value << 1 & 0x7F00) | (value >> 14 << 16) | 0x8080);
+    std::memcpy(cursor, &groups, sizeof groups);
+    return cursor + 3;
+  }
   uint64_t word = spread_varint_groups(value);
   if (value >> 56 != 0) {
     word |= kVarintContinuationBits;
@@ -67,6 +73,8 @@ struct ParsedVarint {
   if (end - cursor >= 8) {
     std::memcpy(&value, cursor, sizeof value);
     if ((value & 0x8080) == 0x80) return {(value & 0x7F) | (value >> 1 & 0x3F80), cursor + 2};
+    if ((value & 0x80'8080) == 0x8080)
+      return {(value & 0x7F) | (value >> 1 & 0x3F80) | (value >> 2 & 0x1F'C000), cursor + 3};
     const uint64_t last_bits = ~value & kVarintContinuationBits;
     value = compact_varint_groups(value & (last_bits ^ (last_bits - 1)));
     if (last_bits != 0) return {value, cursor + std::countr_zero(last_bits) / 8 + 1};
@@ -79,6 +87,23 @@ struct ParsedVarint {
     if (byte < 0x80) return {value, cursor};
   }
   return {};
+}
+
+// Returns the end of the next `count` varints, or null if the input ends before.
+inline const char* skip_varints(const char* cursor, const char* end, size_t count) {
+  for (; count > 0 && end - cursor >= 8; cursor += 8) {
+    uint64_t word = 0;
+    std::memcpy(&word, cursor, sizeof word);
+    uint64_t last_bits = ~word & kVarintContinuationBits;
+    const size_t ended_count = (last_bits >> 7) * 0x0101'0101'0101'0101 >> 56;
+    if (ended_count >= count) {
+      for (; count > 1; --count) last_bits &= last_bits - 1;
+      return cursor + std::countr_zero(last_bits) / 8 + 1;
+    }
+    count -= ended_count;
+  }
+  for (; count > 0 && cursor != end; ++cursor) count -= static_cast<uint8_t>(*cursor) < 0x80 ? 1 : 0;
+  return count == 0 ? cursor : nullptr;
 }
 
 }  // namespace tideline

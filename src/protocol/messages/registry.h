@@ -43,12 +43,20 @@ constexpr auto kAllMessages = join_lists(assign_types<1, 3>(RelayMessages()),   
                                          assign_types<80, 95>(SnapshotReadMessages()),  //
                                          assign_types<96, 99>(RestartMessages()));
 
-template <typename Message>
-bool decode_and_handle(AtVersion at_version, std::string_view fields, const auto& handle) {
+template <typename Message, typename Handler>
+bool decode_and_handle(AtVersion at_version, std::string_view fields, const Handler& handle) {
   Message message;
   return at_version.version >= Message::kSchema.min_version && decode(fields, at_version, message) &&
          handle(message);
 }
+
+// Indexed by type.
+template <typename List, typename Handler>
+constexpr auto kHandlerTable = []<typename... Messages>(MessageList<Messages...>) {
+  std::array<bool (*)(AtVersion, std::string_view, const Handler&), 256> table{};
+  ((table[Messages::kSchema.type] = &decode_and_handle<Messages, Handler>), ...);
+  return table;
+}(List());
 
 }  // namespace registry_internal
 
@@ -64,13 +72,10 @@ static_assert(has_unique_types(AllMessages()), "two messages have the same type"
 
 // Decodes `fields` as the message that `envelope` names, and passes it to `handle`. Returns false if either
 // fails.
-template <typename List = AllMessages>
-bool dispatch_message(const Envelope& envelope, std::string_view fields, const auto& handle) {
-  return [&]<typename... Messages>(MessageList<Messages...>) {
-    return ((envelope.type == Messages::kSchema.type &&
-             registry_internal::decode_and_handle<Messages>({envelope.version}, fields, handle)) ||
-            ...);
-  }(List());
+template <typename List = AllMessages, typename Handler>
+bool dispatch_message(const Envelope& envelope, std::string_view fields, const Handler& handle) {
+  const auto function = registry_internal::kHandlerTable<List, Handler>[envelope.type];
+  return function != nullptr && function({envelope.version}, fields, handle);
 }
 
 }  // namespace tideline

@@ -15,6 +15,23 @@ bool decode_record(std::string_view bytes, Record& record) {
   return decoder.read(kind) && kind == Record::kKind && decoder.read_all(record);
 }
 
+// Like LogState::decode_writes, but skips the many integers that no row needs.
+[[gnu::flatten]] bool decode_rows(std::string_view writes, std::string_view prepare, Verdict& verdict,
+                                  EffectList& effects) {
+  RecordKind kind{};
+  Decoder decoder(writes);
+  size_t dependency_count = 0;
+  if (!decoder.read(kind) || kind != RecordKind::kWrites || !decoder.skip_values<RecordId>() ||
+      !decoder.read(dependency_count) || !decoder.skip_values<Position>(dependency_count) ||
+      !decoder.read_all(verdict, effects)) {
+    return false;
+  }
+  if (prepare.empty()) return true;
+  decoder = Decoder(prepare);
+  return decoder.read(kind) && kind == RecordKind::kPrepare && decoder.skip_values<Attempt>() &&
+         decoder.read_all(effects);
+}
+
 }  // namespace
 
 bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest,
@@ -55,7 +72,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
           return false;
         break;
       case RecordKind::kClose:
-        if (CloseRecord record; !fields.read_all(record) || !take_open_record(record.record)) return false;
+        if (CloseRecord record; !fields.read_all(record) || !close_record(record.record)) return false;
         break;
       case RecordKind::kClock:
         if (!apply_clock(fields, first_id)) return false;
@@ -68,18 +85,16 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
   return true;
 }
 
-void LogState::add_open_record(RecordId id, OpenRecord open_record) {
+[[gnu::flatten]] void LogState::add_open_record(RecordId id, OpenRecord open_record) {
   open_record_bytes_ += open_record.get_size();
   open_records_.insert_record(id, std::move(open_record));
 }
 
-std::optional<LogState::OpenRecord> LogState::take_open_record(RecordId id) {
-  OpenRecord* entry = open_records_.find_record(id);
-  if (entry == nullptr) return std::nullopt;
+[[gnu::flatten]] bool LogState::close_record(RecordId id) {
+  const OpenRecord* entry = open_records_.find_record(id);
+  if (entry == nullptr) return false;
   open_record_bytes_ -= entry->get_size();
-  std::optional<OpenRecord> open_record = std::move(*entry);
-  open_records_.erase_record(id);
-  return open_record;
+  return open_records_.erase_record(id);
 }
 
 bool LogState::apply_clock(Decoder& fields, RecordId first_id) {
@@ -96,9 +111,11 @@ bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
   if (!fields.read(prepare_id)) return false;
   OpenRecord open_record{.record = RecordBytes(bytes)};
   if (prepare_id != 0) {
-    std::optional<OpenRecord> prepare = take_open_record(prepare_id);
-    if (!prepare) return false;
+    OpenRecord* prepare = open_records_.find_record(prepare_id);
+    if (prepare == nullptr) return false;
     open_record.prepare = std::move(prepare->record);
+    open_record_bytes_ -= open_record.prepare.get_size();
+    close_record(prepare_id);
     lowest_committed_prepare_ = std::min(lowest_committed_prepare_, prepare_id);
   }
   add_open_record(next_record_id_++, std::move(open_record));
@@ -125,14 +142,15 @@ bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record
 
 bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) {
   const OpenRecord* entry = open_records_.find_record(record.writes);
-  WritesRecord writes;
-  return entry != nullptr && decode_writes(*entry, writes) &&
-         write_rows(writes.effects, writes.verdict, record.delta_results, write_row) &&
-         take_open_record(record.writes);
+  Verdict verdict;
+  EffectList effects;
+  return entry != nullptr &&
+         decode_rows(entry->record.get_view(), entry->prepare.get_view(), verdict, effects) &&
+         write_rows(effects, verdict, record.delta_results, write_row) && close_record(record.writes);
 }
 
-bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
-                          const DeltaResults& delta_results, RowWriter write_row) {
+[[gnu::flatten]] bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
+                                           const DeltaResults& delta_results, RowWriter write_row) {
   if (observer_ != nullptr) observer_->begin_rows(verdict);
   size_t delta_count = 0;
   const bool is_valid = row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
@@ -153,10 +171,14 @@ void LogState::prefetch_resolved_records(Decoder records) {
   for (std::string_view bytes; !records.is_empty() && records.read(bytes);) {
     RecordKind kind{};
     RecordId id = 0;
+    Decoder fields(bytes);
     // Each of these kinds starts with the id of the record that it closes.
-    if (!Decoder(bytes).read(kind, id)) continue;
-    if (kind == RecordKind::kResolve || kind == RecordKind::kWrites || kind == RecordKind::kClose)
-      open_records_.prefetch_record(id);
+    if (!fields.read(kind) ||
+        (kind != RecordKind::kResolve && kind != RecordKind::kWrites && kind != RecordKind::kClose) ||
+        !fields.read(id)) {
+      continue;
+    }
+    open_records_.prefetch_record(id);
     if (kind == RecordKind::kResolve) resolved_ids_.push_back(id);
   }
   for (const RecordId id : resolved_ids_) {

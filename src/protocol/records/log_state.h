@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -83,12 +82,12 @@ class LogState {
     // For a PrepareRecord: the clock that was logged before its epoch, which its vote has at least.
     uint64_t preceding_clock = 0;
 
-    size_t get_size() const { return record.get_view().size() + prepare.get_view().size(); }
+    size_t get_size() const { return record.get_size() + prepare.get_size(); }
   };
 
   void add_open_record(RecordId id, OpenRecord open_record);
-  // Returns none if the record is not open.
-  std::optional<OpenRecord> take_open_record(RecordId id);
+  // Returns false if the record is not open.
+  bool close_record(RecordId id);
   bool apply_clock(Decoder& fields, RecordId first_id);
   bool open_writes(std::string_view bytes, Decoder& fields);
   bool open_commit(std::string_view bytes);

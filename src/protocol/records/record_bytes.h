@@ -13,24 +13,52 @@ namespace tideline {
 class RecordBytes {
  public:
   RecordBytes() = default;
-  explicit RecordBytes(std::string_view bytes) {
-    if (bytes.size() > kMaxUnsharedBytes) {
-      shared_bytes_ = std::make_shared<const std::string>(bytes);
-    } else {
-      arena_bytes_ = ArenaBytes<RecordBytes>(bytes);
+  explicit RecordBytes(std::string_view bytes) : size_(bytes.size()) {
+    if (is_shared()) {
+      shared_bytes_ = new SharedString(std::make_shared<const std::string>(bytes));
+    } else if (size_ > 0) {
+      arena_bytes_ = Allocator::allocate(size_);
+      std::memcpy(arena_bytes_, bytes.data(), size_);
     }
   }
+  RecordBytes(const RecordBytes& other)
+      : RecordBytes(other.is_shared() ? std::string_view() : other.get_view()) {
+    if (!other.is_shared()) return;
+    shared_bytes_ = new SharedString(*other.shared_bytes_);
+    size_ = other.size_;
+  }
+  RecordBytes(RecordBytes&& other) noexcept { swap(other); }
+  RecordBytes& operator=(RecordBytes other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~RecordBytes() {
+    if (size_ == 0) return;
+    is_shared() ? delete shared_bytes_ : Allocator::deallocate(arena_bytes_, size_);
+  }
 
-  std::string_view get_view() const { return is_shared() ? *shared_bytes_ : arena_bytes_.get_view(); }
-  bool is_shared() const { return shared_bytes_ != nullptr; }
+  size_t get_size() const { return size_; }
+  std::string_view get_view() const { return {is_shared() ? (*shared_bytes_)->data() : arena_bytes_, size_}; }
+  bool is_shared() const { return size_ > kMaxUnsharedBytes; }
   // Requires is_shared.
-  absl::Cord share_bytes() const { return make_cord_reference(*shared_bytes_, shared_bytes_); }
+  absl::Cord share_bytes() const { return make_cord_reference(**shared_bytes_, *shared_bytes_); }
 
  private:
+  using Allocator = ArenaAllocator<char, RecordBytes>;
+  using SharedString = std::shared_ptr<const std::string>;
   static constexpr size_t kMaxUnsharedBytes = size_t{64} << 10;
 
-  ArenaBytes<RecordBytes> arena_bytes_;
-  std::shared_ptr<const std::string> shared_bytes_;
+  void swap(RecordBytes& other) noexcept {
+    std::swap(size_, other.size_);
+    std::swap(arena_bytes_, other.arena_bytes_);
+  }
+
+  // Every replica moves and destroys several of these per transaction, so they take two words.
+  size_t size_ = 0;
+  union {
+    char* arena_bytes_ = nullptr;
+    SharedString* shared_bytes_;
+  };
 };
 
 }  // namespace tideline

@@ -18,9 +18,11 @@ class RecordWindow {
  public:
   // `id` is greater than all earlier ones.
   void insert_record(uint64_t id, T value) {
-    while (!window_.empty() && id != first_id_ + window_.size()) retire_first();
-    if (window_.empty()) first_id_ = id;
-    window_.push_back(std::move(value));
+    if (id != first_id_ + window_.size()) [[unlikely]] {
+      while (!window_.empty()) retire_first();
+      first_id_ = id;
+    }
+    window_.emplace_back(std::move(value));
     ++size_;
     // A few long-lived values must not keep the window from moving.
     while (window_.size() > kMinRetiringSize + 8 * (size_ - sparse_records_.size())) retire_first();
@@ -29,16 +31,16 @@ class RecordWindow {
   const T* find_record(uint64_t id) const {
     if (id >= first_id_)
       return id - first_id_ < window_.size() && window_[id - first_id_] ? &*window_[id - first_id_] : nullptr;
-    const auto entry = sparse_records_.find(id);
-    return entry == sparse_records_.end() ? nullptr : &entry->second;
+    return find_sparse_record(id);
   }
   // Returns false if there is no such id.
   bool erase_record(uint64_t id) {
+    if (id < first_id_) [[unlikely]]
+      return erase_sparse_record(id);
     if (find_record(id) == nullptr) return false;
     --size_;
-    if (id < first_id_) return sparse_records_.erase(id) > 0;
     window_[id - first_id_].reset();
-    while (!window_.empty() && !window_.front()) retire_first();
+    for (; !window_.empty() && !window_.front(); ++first_id_) window_.pop_front();
     return true;
   }
   void prefetch_record(uint64_t id) const {
@@ -57,7 +59,16 @@ class RecordWindow {
  private:
   static constexpr size_t kMinRetiringSize = 64;
 
-  void retire_first() {
+  [[gnu::noinline]] const T* find_sparse_record(uint64_t id) const {
+    const auto entry = sparse_records_.find(id);
+    return entry == sparse_records_.end() ? nullptr : &entry->second;
+  }
+  [[gnu::noinline]] bool erase_sparse_record(uint64_t id) {
+    const size_t erased_count = sparse_records_.erase(id);
+    size_ -= erased_count;
+    return erased_count > 0;
+  }
+  [[gnu::noinline]] void retire_first() {
     if (std::optional<T>& value = window_.front()) sparse_records_.emplace(first_id_, std::move(*value));
     window_.pop_front();
     ++first_id_;
