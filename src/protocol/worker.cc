@@ -1,5 +1,6 @@
 #include "protocol/worker.h"
 
+#include "protocol/commit/piece_throttle.h"
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
 #include "protocol/replica.h"
@@ -21,6 +22,7 @@ class Worker::State {
                          config.worker_index, services.random()),
         restart_readiness(services.topology, services.node, Timeouts(services.options), services.cluster_view,
                           services.clock.now),
+        piece_throttle(now),
         host_(host),
         log_(log),
         worker_index_(config.worker_index),
@@ -107,6 +109,7 @@ class Worker::State {
   ReadServer read_server;
   SnapshotGateway snapshot_gateway;
   RestartReadiness restart_readiness;
+  PieceThrottle piece_throttle;
   DiskSpace disk_space = DiskSpace::kSufficient;
 
  private:
@@ -171,6 +174,8 @@ class Worker::State {
         submit_queue_.receive_submit(envelope.target, message, fields);
         return true;
       } else {
+        if constexpr (requires { message.piece; })
+          piece_throttle.record_piece(envelope.target, message.piece.refused_share);
         Replica* replica = replicas_by_shard_[envelope.target];
         return replica != nullptr && names_valid_shards(message) &&
                replica->receive_message(sender, message, fields);
@@ -251,6 +256,13 @@ class Worker::State {
   bool route_message(NodeId sender, const HotPartitionList& list) {
     if (!is_replica(list.shard, sender)) return false;
     services.cluster_view.record_hot_partitions(list);
+    return true;
+  }
+
+  bool route_message(NodeId sender, const PieceLimit& limit) {
+    if (!std::ranges::all_of(limit.shards, [&](ShardId shard) { return is_replica(shard, sender); }))
+      return false;
+    services.piece_limits.record_limit(limit, services.clock.now + 2 * services.options.heartbeat_interval);
     return true;
   }
 
@@ -338,6 +350,8 @@ class Worker::State {
     next_heartbeat_ = services.clock.now + interval - services.clock.now.time_since_epoch() % interval;
     services.cluster_view.recompute_highest_clock();
     for (const auto& replica : replicas) replica->on_heartbeat();
+    if (const PieceLimit limit = piece_throttle.finish_interval(services.clock.now); !limit.shards.empty())
+      services.outbox.broadcast_message(limit);
     read_server.on_heartbeat();
     for (const auto& replica : replicas) restart_readiness.update_replica(replica->get_status());
     restart_readiness.send_reports(services.is_stopping, services.outbox);
@@ -447,6 +461,8 @@ void Worker::cancel_reads(std::span<const uint64_t> requests) {
   state_->gateway.cancel_reads(requests);
   state_->snapshot_gateway.cancel_reads(requests);
 }
+
+void Worker::set_input_delay(Duration delay) { state_->piece_throttle.record_input_delay(delay); }
 
 void Worker::set_disk_space(DiskSpace space) { state_->disk_space = space; }
 

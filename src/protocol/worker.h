@@ -37,6 +37,9 @@ class Worker {
   // the ClusterClock of set_links has corrected it. `elapsed_time` is as in WorkerClock, and was read after
   // the inputs of this iteration had arrived.
   void set_time(Time now, uint64_t wall_clock, Duration elapsed_time);
+  // Reports how long the oldest packet of Lane::kTransaction in this iteration has waited for the worker, or
+  // 0. A host that never calls it has no PieceThrottle.
+  void set_input_delay(Duration delay);
   // Starts one send. `transaction` is an encoded Transaction that passed validate_transaction, and
   // `start_shard` is the shard of find_start_partition. Any worker accepts it; the one assigned to that shard
   // is fastest. Under overload, each `client` gets an equal share.

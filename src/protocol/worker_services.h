@@ -27,7 +27,8 @@ struct WorkerServices {
         replication{topology, options,         node,        config.start, cluster_view,
                     tracker,  heartbeat_delay, is_stopping, clock,        random,
                     log,      outbox,          host,        *memory,      counters},
-        commit{topology, options, node, clock, cluster_view, tracker, router, outbox, reporter, counters},
+        commit{topology, options, node,   clock,    cluster_view, piece_limits,
+               tracker,  router,  outbox, reporter, counters},
         admission{topology, options, clock, disk_space, outbox, *memory} {
     outbox.set_nodes(topology);
   }
@@ -56,6 +57,7 @@ struct WorkerServices {
   ClusterDiskSpace disk_space;
   DurabilityTracker tracker;
   ClusterView cluster_view;
+  PieceLimits piece_limits;
   Outbox outbox;
   LeaderRouter router;
   Reporter reporter;

@@ -73,5 +73,21 @@ TEST(Codec, RecordsKeepTheBytesOfFormatVersion5) {
   EXPECT_EQ(encode(WritesRecord::kKind, record), std::string(expected.begin(), expected.end()));
 }
 
+TEST(Codec, SkipsVarintsOfEverySizeAtEveryDistanceFromTheEnd) {
+  std::string bytes;
+  std::vector<size_t> ends{0};
+  for (int index = 0; index < 64; ++index) {
+    append_encoded(bytes, uint64_t{1} << index * 23 % 64);
+    ends.push_back(bytes.size());
+  }
+  for (size_t size = 0; size <= bytes.size(); ++size) {
+    for (size_t count = 0; count < ends.size(); ++count) {
+      Decoder decoder({bytes.data(), size});
+      ASSERT_EQ(decoder.skip_values<uint64_t>(count), ends[count] <= size);
+      ASSERT_EQ(decoder.get_remainder().size(), size - std::min(size, ends[count]));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tideline

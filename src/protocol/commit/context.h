@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/topology.h"
+#include "protocol/commit/piece_limits.h"
 #include "protocol/commit/reporter.h"
 #include "protocol/durability/tracker.h"
 #include "protocol/messaging/leader_router.h"
@@ -33,6 +34,7 @@ struct CommitContext {
   const NodeId node;
   WorkerClock& clock;
   const ClusterView& cluster_view;
+  const PieceLimits& piece_limits;
   DurabilityTracker& tracker;
   LeaderRouter& router;
   Outbox& outbox;

@@ -68,6 +68,10 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
                          context_.cluster_view, piece->content, piece->split)) {
     return false;
   }
+  if (!admit_remote_pieces(*piece)) {
+    piece->on_aborted({Cause::kWorkerQueue});
+    return true;
+  }
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   // A decider evaluates its piece again, and could then get other results than the client or another shard
   // has seen.
@@ -97,6 +101,15 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
     start_time = std::max(start_time, context_.clock.now + get_token_delay(context_, clock));
   const Time deadline = piece->progress.deadline;
   executor_.submit_piece(std::move(piece), start_time, deadline);
+  return true;
+}
+
+bool Origin::admit_remote_pieces(OriginPiece& piece) const {
+  if (piece.progress.attempt_count > 0 || piece.progress.has_provisional_answer) return true;
+  for (RemotePiece& remote : piece.split.remote_pieces) {
+    remote.refused_share = context_.piece_limits.get_refused_share(remote.shard, context_.clock.now);
+    if (PieceLimits::is_refused(piece.send.id, remote.refused_share)) return false;
+  }
   return true;
 }
 

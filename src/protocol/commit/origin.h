@@ -30,6 +30,8 @@ class Origin {
   struct OriginPiece;
 
   bool submit_piece(const Submit& submit, std::string_view fields, SendProgress progress, Time start_time);
+  // Returns false if an overloaded shard of `piece` has asked to refuse its send.
+  bool admit_remote_pieces(OriginPiece& piece) const;
   // Returns the time between the batches of cross-shard reads, or 0 if `piece` need not wait for one.
   Duration get_batch_period(const OriginPiece& piece) const;
   // Sets the decider of `piece`, which is this shard only if `may_decide`, and the piece's lock plan.

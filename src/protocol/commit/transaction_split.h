@@ -19,13 +19,16 @@ struct RemotePiece {
   ShardRequestId request_id;
   bool has_expressions = false;
   bool skips_operations = false;
+  // As in PieceRequest.
+  RefusedShare refused_share = 0;
   // Set by export_results.
   std::vector<ImportedResult> imports;
 
   PieceRequest make_request(const LockPlan& origin_plan) const {
     return {operations,       request_id,
             imports,          origin_plan.intends_to_write,
-            skips_operations, origin_plan.priority_boost_us};
+            skips_operations, origin_plan.priority_boost_us,
+            refused_share};
   }
 };
 

@@ -11,6 +11,7 @@
 #include "model/answer.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/messages/schema.h"
+#include "protocol/messages/status.h"
 #include "protocol/records/attempt.h"
 #include "protocol/request_id/finding.h"
 
@@ -72,7 +73,10 @@ struct PieceRequest {
   bool skips_operations = false;
   // LockPlan::priority_boost_us.
   uint32_t priority_boost_us = 0;
-  TIDELINE_FIELDS(operations, request_id, imports, intends_to_write, skips_operations, priority_boost_us)
+  // That of the PieceLimit under which the origin has admitted the send.
+  RefusedShare refused_share = 0;
+  TIDELINE_FIELDS(operations, request_id, imports, intends_to_write, skips_operations, priority_boost_us,
+                  refused_share)
 };
 
 // The result of a participant's piece.

@@ -51,6 +51,21 @@ struct DiskStatus {
   TIDELINE_FIELDS(space)
 };
 
-using StatusMessages = MessageList<LeaderStatus, HotPartitionList, DiskStatus>;
+// A part of kWholeShare.
+using RefusedShare = uint16_t;
+constexpr RefusedShare kWholeShare = 1024;
+constexpr RefusedShare kMaxRefusedShare = 1008;
+
+// Asks origins to refuse a share of the new sends that have a piece for one of `shards`, until shortly after
+// the sender's next heartbeat. See PieceThrottle.
+struct PieceLimit {
+  static constexpr MessageSchema kSchema{12, Route::kAllWorkers, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  RefusedShare refused_share = 0;
+  std::vector<ShardId> shards;
+  TIDELINE_FIELDS(refused_share, shards)
+};
+
+using StatusMessages = MessageList<LeaderStatus, HotPartitionList, DiskStatus, PieceLimit>;
 
 }  // namespace tideline

@@ -28,6 +28,8 @@ class PacketBacklog {
   // `max_bytes`. Returns the number of packets that were lost since the last call.
   size_t take_batches(std::vector<SharedPacketBatch>& batches, size_t max_bytes = SIZE_MAX);
   bool is_empty() const { return entries_.empty(); }
+  // Returns Time::max() if the backlog is empty.
+  Time get_first_arrival_time() const { return is_empty() ? Time::max() : entries_.front().arrival_time; }
 
  private:
   struct Entry {

@@ -98,6 +98,7 @@ Time WorkerDriver::run_iteration() {
   const bool has_all_inputs = take_inputs();
   const Time now = read_monotonic_clock();
   worker_->set_time(now, read_wall_clock().count(), elapsed_clock_.read_time());
+  worker_->set_input_delay(now - std::min(now, first_arrival_time_));
   apply_inputs(*worker_);
   const Time deadline = worker_->finish_iteration();
   publish_outputs();
@@ -108,6 +109,7 @@ bool WorkerDriver::take_inputs() {
   std::unique_lock lock(inputs_mutex_);
   std::swap(inputs_, pending_inputs_);
   size_t lost_packet_count = packet_backlog_.take_batches(packet_batches_);
+  first_arrival_time_ = deferrable_backlog_.get_first_arrival_time();
   lost_packet_count += deferrable_backlog_.take_batches(packet_batches_, kMaxDeferrableBytes);
   const bool has_all_inputs = deferrable_backlog_.is_empty();
   lock.unlock();

@@ -81,6 +81,8 @@ class WorkerDriver final : private WorkerHost {
   std::mutex inputs_mutex_;
   Inputs pending_inputs_;
   PacketBacklog deferrable_backlog_;
+  // That of the deferrable batches of this iteration.
+  Time first_arrival_time_;
   PacketBacklog packet_backlog_;
 
   WorkerConfig config_;
