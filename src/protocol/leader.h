@@ -47,7 +47,10 @@ class Leader : private OpenRecordVisitor {
   void on_snapshot_chunk_read(const SnapshotChunkRead& event);
   void on_log_read(const LogRead& read);
   void on_read_completed(ReadCompleted& read) { executor_.finish_read(read); }
-  void on_new_term(ShardId shard, Term term) { participant_.on_new_term(shard, term); }
+  void on_new_term(ShardId shard, Term term) {
+    participant_.on_new_term(shard, term);
+    decider_.on_new_term();
+  }
 
   // Returns what the shard lacks for a new transaction, or reserves its memory and returns Cause::kNone.
   Cause admit_transaction(size_t byte_count) { return admission_.admit_transaction(byte_count); }

@@ -56,14 +56,15 @@ Decider::PendingAttempt* Decider::find_or_create_attempt(const Attempt& attempt)
 }
 
 void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
-                                Reservation reservation) {
+                                const ExpectedVoters& voters, Reservation reservation) {
   const PieceContent& content = piece.content;
   std::string operations;
   for (const PieceOperation& operation : content.operations)
     append_encoded(operations, operation.index, operation);
   DecideRequest request{.attempt = attempt,
                         .piece = {operations, content.request_id, {}, piece.lock_plan.intends_to_write},
-                        .discards_rejection = discards_rejection};
+                        .discards_rejection = discards_rejection,
+                        .other_voters = voters};
   request.piece.priority_boost_us = piece.lock_plan.priority_boost_us;
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
   const std::string fields = encode(request);
@@ -93,6 +94,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   pending->piece = std::move(piece);
   pending->discards_rejection = request.discards_rejection;
   pending->refusal = request.refusal;
+  if (!request.other_voters.empty()) pending->other_voters = request.other_voters;
   // An origin has admitted the whole transaction.
   if (is_origin(attempt)) {
     advance_attempt(*pending);
@@ -127,7 +129,26 @@ void Decider::add_vote(PendingAttempt& pending, const Vote& vote) {
   builder_.advance_clock(vote.clock);
 }
 
+bool Decider::awaits_failed_leader(const PendingAttempt& pending) const {
+  const auto has_failed = [&](const ExpectedVoter& voter) {
+    return voter.shard < context_.topology.shards.size() &&
+           voter.term <= context_.cluster_view.get_leader(voter.shard).last_failed_term;
+  };
+  if (pending.piece == nullptr)
+    return has_failed({pending.attempt.id.origin, pending.attempt.id.origin_term});
+  return pending.tally.get_vote_count() < pending.attempt.vote_count &&
+         std::ranges::any_of(pending.other_voters, has_failed);
+}
+
+void Decider::on_new_term() {
+  for (auto next = incomplete_.begin(); next != incomplete_.end();) {
+    if (PendingAttempt& pending = *next++; awaits_failed_leader(pending))
+      abort_attempt(pending, Cause::kLeaderChanged);
+  }
+}
+
 void Decider::advance_attempt(PendingAttempt& pending) {
+  if (awaits_failed_leader(pending)) return abort_attempt(pending, Cause::kLeaderChanged);
   pending.charge.set_bytes(pending.tally.get_result_bytes() +
                            (pending.piece == nullptr ? 0 : pending.piece->get_fields().size()));
   if (pending.piece == nullptr || pending.tally.get_vote_count() != pending.attempt.vote_count) return;

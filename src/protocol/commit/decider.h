@@ -38,7 +38,9 @@ class Decider {
   }
   // This shard is also the origin, so `piece` runs again after the votes. `reservation` lasts until then.
   void start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
-                         Reservation reservation);
+                         const ExpectedVoters& voters, Reservation reservation);
+  // Aborts the attempts whose piece or votes a failed leader may have lost.
+  void on_new_term();
   void handle_prepare_reply(const PrepareReply& message);
   void handle_query(const DecisionQuery& query);
   void run_timers();
@@ -61,6 +63,7 @@ class Decider {
     std::unique_ptr<Piece> piece;
     bool discards_rejection = false;
     Cause refusal = Cause::kNone;
+    ExpectedVoters other_voters;
     VoteTally tally;
     DependencyVector colocated_dependencies;
   };
@@ -76,6 +79,7 @@ class Decider {
   // Returns null if the attempt cannot be decided here any more.
   PendingAttempt* find_or_create_attempt(const Attempt& attempt);
   void add_vote(PendingAttempt& pending, const Vote& vote);
+  bool awaits_failed_leader(const PendingAttempt& pending) const;
   void advance_attempt(PendingAttempt& pending);
   bool is_hot_read_modify_write(const Piece& piece) const;
   void await_votes(PendingAttempt& pending);

@@ -342,14 +342,22 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
     return PrepareRequest{attempt, remote.make_request(piece.lock_plan),
                           static_cast<uint32_t>(piece.lock_plan.lock_duration.count())};
   };
+  ExpectedVoters other_voters;
+  for (const RemotePiece& remote : split.remote_pieces) {
+    if (remote.shard != piece.decider)
+      other_voters.push_back({remote.shard, context_.cluster_view.get_leader(remote.shard).status.term});
+  }
   if (decides) {
-    decider_.start_own_attempt(attempt, piece, split.discards_rejection, std::move(piece.reservation));
+    decider_.start_own_attempt(attempt, piece, split.discards_rejection, other_voters,
+                               std::move(piece.reservation));
     for (const RemotePiece& remote : split.remote_pieces)
       context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     return;
   }
-  DecideRequest request{
-      .attempt = attempt, .discards_rejection = split.discards_rejection, .refusal = piece.refusal};
+  DecideRequest request{.attempt = attempt,
+                        .discards_rejection = split.discards_rejection,
+                        .refusal = piece.refusal,
+                        .other_voters = std::move(other_voters)};
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {

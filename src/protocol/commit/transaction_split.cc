@@ -44,6 +44,7 @@ class Splitter {
   bool read_operation(Decoder& decoder, uint16_t index, bool allows_look_up) {
     // Decoding in place spares a local operation its copy.
     PieceOperation& operation = content_.operations.emplace_back(index);
+    const char* const operation_start = decoder.get_remainder().data();
     if (!decoder.read(operation) || !is_executable(operation, allows_look_up)) return false;
     split_.is_write |= operation.is_write();
     // An operator must be able to add a node while disks are short of space.
@@ -60,7 +61,10 @@ class Splitter {
       return true;
     }
     if (remote_->operations.empty()) remote_->operations.reserve(kTypicalPieceBytes);
-    append_encoded(remote_->operations, index, operation);
+    std::array<char, kMaxVarintBytes> index_bytes;
+    remote_->operations.append(index_bytes.data(),
+                               write_varint(index_bytes.data(), index) - index_bytes.data());
+    remote_->operations.append(operation_start, decoder.get_remainder().data() - operation_start);
     split_.are_remote_pieces_predictable &= is_predictable;
     split_.has_remote_exact_access |= operation.is_exact();
     if (!operation.expressions.empty()) record_remote_expressions(operation);

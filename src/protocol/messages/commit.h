@@ -122,6 +122,14 @@ struct PrepareRequest {
   TIDELINE_FIELDS(attempt, piece, longest_round_trip_us)
 };
 
+// The leader to which an origin has sent a PrepareRequest.
+struct ExpectedVoter {
+  ShardId shard = 0;
+  Term term = 0;
+  TIDELINE_FIELDS(shard, term)
+};
+using ExpectedVoters = absl::InlinedVector<ExpectedVoter, 2>;
+
 // From the origin to the decider.
 struct DecideRequest {
   static constexpr MessageSchema kSchema{59, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
@@ -134,7 +142,9 @@ struct DecideRequest {
   Vote vote;
   // If set, the attempt only looks for the request id, and is aborted with this cause unless that is stored.
   Cause refusal = Cause::kNone;
-  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote, refusal)
+  // The participants other than the origin.
+  ExpectedVoters other_voters;
+  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote, refusal, other_voters)
 };
 
 // From a participant other than the origin to the decider.

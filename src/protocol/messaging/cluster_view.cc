@@ -23,7 +23,11 @@ bool ClusterView::record_leader(NodeId sender, const LeaderStatus& status, Time 
   Leader& leader = leaders_[status.shard];
   const bool is_new_term = status.term > leader.status.term;
   if (is_new_term || (status.term == leader.status.term && leader.node == sender)) {
-    leader = {sender, status, now};
+    const bool follows_handover = leader.status.is_handing_over && leader.status.term + 1 == status.term;
+    if (is_new_term && !follows_handover) leader.last_failed_term = status.term - 1;
+    leader.node = sender;
+    leader.status = status;
+    leader.last_heard = now;
     highest_clock_ = std::max(highest_clock_, status.clock);
   }
   return is_new_term;

@@ -19,6 +19,8 @@ class ClusterView {
     NodeId node = kNoNode;
     LeaderStatus status;
     Time last_heard;
+    // The highest term that has ended without a handover, so that its leader may have lost messages.
+    Term last_failed_term = 0;
   };
 
   // A leader that is silent for `silence_timeout` counts as unavailable.
