@@ -76,7 +76,11 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   const Attempt& attempt = request.attempt;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
   piece->keep_message({get_message_type<DecideRequest>(), get_shard()}, fields);
-  if (!piece->decode_content(request.piece, fields)) return false;
+  const auto is_shard = [&](const ExpectedVoter& voter) {
+    return voter.shard < context_.topology.shards.size();
+  };
+  if (!piece->decode_content(request.piece, fields) || !std::ranges::all_of(request.other_voters, is_shard))
+    return false;
   PendingAttempt* pending = find_or_create_attempt(attempt);
   if (pending == nullptr) {
     // The piece is delivered only once, so the attempt can never commit.
@@ -131,8 +135,7 @@ void Decider::add_vote(PendingAttempt& pending, const Vote& vote) {
 
 bool Decider::awaits_failed_leader(const PendingAttempt& pending) const {
   const auto has_failed = [&](const ExpectedVoter& voter) {
-    return voter.shard < context_.topology.shards.size() &&
-           voter.term <= context_.cluster_view.get_leader(voter.shard).last_failed_term;
+    return voter.term <= context_.cluster_view.get_leader(voter.shard).last_failed_term;
   };
   if (pending.piece == nullptr)
     return has_failed({pending.attempt.id.origin, pending.attempt.id.origin_term});
@@ -342,9 +345,23 @@ void Decider::handle_query(const DecisionQuery& query) {
   send_abort(attempt, query.participant, Decision::Kind::kPresumedAbort);
 }
 
+// A piece on a lagging shard can wait one lag in a lock queue, and then another for its prepare to be
+// durable.
+void Decider::handle_timeout(PendingAttempt& pending) {
+  const bool awaits_lagging_shard =
+      std::ranges::any_of(pending.other_voters, [&](const ExpectedVoter& voter) {
+        return context_.cluster_view.get_leader(voter.shard).status.is_lagging;
+      });
+  if (!awaits_lagging_shard || std::exchange(pending.has_extended_deadline, true))
+    return abort_attempt(pending, Cause::kVoteTimeout);
+  pending.deadline = context_.get_attempt_deadline(pending.attempt.id.origin);
+  pending.ListHook<PendingAttempt>::unlink();
+  incomplete_.push_back(pending);
+}
+
 void Decider::run_timers() {
   while (!incomplete_.empty() && incomplete_.front().deadline <= context_.clock.now)
-    abort_attempt(incomplete_.front(), Cause::kVoteTimeout);
+    handle_timeout(incomplete_.front());
   while (!fence_expiries_.empty() && fence_expiries_.front().first < builder_.get_index()) {
     fences_.erase(fence_expiries_.front().second);
     fence_expiries_.pop_front();

@@ -62,6 +62,7 @@ class Decider {
     // From its arrival until the executor takes it.
     std::unique_ptr<Piece> piece;
     bool discards_rejection = false;
+    bool has_extended_deadline = false;
     Cause refusal = Cause::kNone;
     ExpectedVoters other_voters;
     VoteTally tally;
@@ -80,6 +81,7 @@ class Decider {
   PendingAttempt* find_or_create_attempt(const Attempt& attempt);
   void add_vote(PendingAttempt& pending, const Vote& vote);
   bool awaits_failed_leader(const PendingAttempt& pending) const;
+  void handle_timeout(PendingAttempt& pending);
   void advance_attempt(PendingAttempt& pending);
   bool is_hot_read_modify_write(const Piece& piece) const;
   void await_votes(PendingAttempt& pending);

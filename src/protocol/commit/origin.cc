@@ -30,6 +30,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   TransactionSplit split;
   SendProgress progress;
   ShardId decider = 0;
+  // To the leader of a remote piece.
+  Duration longest_round_trip{0};
   // DecideRequest::refusal.
   Cause refusal = Cause::kNone;
 };
@@ -157,12 +159,14 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
   auto best_rank = get_rank(shard_, exact_access_rate);
   LockPlan& plan = piece.lock_plan;
   for (const RemotePiece& remote : piece.split.remote_pieces) {
-    plan.lock_duration = std::max(plan.lock_duration, cluster_view.get_round_trip_to_leader(remote.shard));
+    piece.longest_round_trip =
+        std::max(piece.longest_round_trip, cluster_view.get_round_trip_to_leader(remote.shard));
     if (const auto rank = get_rank(remote.shard, remote.exact_access_rate); rank > best_rank) {
       best_rank = rank;
       piece.decider = remote.shard;
     }
   }
+  plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay();
   plan.takes_locks = piece.decider != shard_;
   plan.is_preliminary = !plan.takes_locks;
   plan.is_cross_shard_read = !piece.split.is_write;
@@ -340,7 +344,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .send = piece.send};
   const auto make_prepare_request = [&](const RemotePiece& remote) {
     return PrepareRequest{attempt, remote.make_request(piece.lock_plan),
-                          static_cast<uint32_t>(piece.lock_plan.lock_duration.count())};
+                          static_cast<uint32_t>(piece.longest_round_trip.count())};
   };
   ExpectedVoters other_voters;
   for (const RemotePiece& remote : split.remote_pieces) {

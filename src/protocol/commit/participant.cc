@@ -35,14 +35,15 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
   piece->send = attempt.send;
   const ClusterView& cluster_view = context_.cluster_view;
   const Duration elapsed_time = cluster_view.get_round_trip_to_leader(attempt.id.origin) / 2;
-  piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
-                      .takes_locks = true,
-                      .lock_duration = std::max(cluster_view.get_round_trip_to_leader(attempt.decider),
-                                                Duration(request.longest_round_trip_us) - elapsed_time),
-                      .holds_locks_elsewhere = attempt.vote_count > 1,
-                      .is_cross_shard_read = attempt.is_read_only,
-                      .intends_to_write = request.piece.intends_to_write,
-                      .priority_boost_us = request.piece.priority_boost_us};
+  piece->lock_plan = {
+      .priority = {attempt.start_timestamp, attempt.id},
+      .takes_locks = true,
+      .lock_duration = get_vote_delay() + std::max(cluster_view.get_round_trip_to_leader(attempt.decider),
+                                                   Duration(request.longest_round_trip_us) - elapsed_time),
+      .holds_locks_elsewhere = attempt.vote_count > 1,
+      .is_cross_shard_read = attempt.is_read_only,
+      .intends_to_write = request.piece.intends_to_write,
+      .priority_boost_us = request.piece.priority_boost_us};
   executor_.submit_piece(std::move(piece));
   return true;
 }

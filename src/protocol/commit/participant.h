@@ -73,6 +73,9 @@ class Participant {
       context_.router.send_to_leader(shard, message);
     }
   }
+  // Returns how long a prepare that is logged now is expected to withhold its messages. Its locks last that
+  // much longer. If they counted as overdue instead, no lock queue would form, and readers would starve.
+  Duration get_vote_delay() const { return lag_monitor_.is_lagging() ? lag_monitor_.get_lag() : Duration(0); }
   // For a new leader: takes the locks of an open record again.
   void restore_record(RecordId id, const PrepareRecord& record);
 
