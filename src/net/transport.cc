@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/cpu_time.h"
+#include "base/scheduling.h"
 #include "net/batch_writer.h"
 #include "net/link/peer_link.h"
 #include "net/poller.h"
@@ -175,6 +176,7 @@ class UdpTransport final : public Transport {
   PeerLink* find_link(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
 
   void run_socket_loop() {
+    set_time_slice(kIoTimeSlice);
     std::unique_lock lock(socket_mutex_);
     for (Time synchronization_time;;) {
       const Time start = read_monotonic_clock();

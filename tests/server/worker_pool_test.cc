@@ -115,15 +115,16 @@ TEST_F(WorkerPoolTest, TwoBusyWorkersDivideTheCoresAndOneThreadHasAll) {
   if (cores.size() < 2) GTEST_SKIP() << "the test needs 2 cores";
   const auto get_cores = [] { return get_allowed_cores(); };
   ASSERT_TRUE(wait_until([&] { return post_task(1, get_cores).get() == cores; }));
-  // One of the workers is always blocked, so they stay on two threads.
-  std::promise<void> block = block_worker(0);
-  std::this_thread::sleep_for(2 * WorkerAssignment::kMaxSharedIteration);
-  const std::vector<int> second_cores = post_task(1, get_cores).get();
-  const std::promise<void> second_block = block_worker(1);
-  std::this_thread::sleep_for(2 * WorkerAssignment::kMaxSharedIteration);
-  block.set_value();
-  EXPECT_THAT((std::array{post_task(0, get_cores).get(), second_cores}),
-              UnorderedElementsAre(select_core_subset(cores, 0, 2), select_core_subset(cores, 1, 2)));
+  // Each iteration lasts as long as the window, so both threads stay busy.
+  const auto get_cores_when_busy = [] {
+    std::this_thread::sleep_for(WorkerAssignment::kUtilizationWindow);
+    return get_allowed_cores();
+  };
+  const auto subsets = UnorderedElementsAre(select_core_subset(cores, 0, 2), select_core_subset(cores, 1, 2));
+  EXPECT_TRUE(wait_until([&] {
+    std::array futures{post_task(0, get_cores_when_busy), post_task(1, get_cores_when_busy)};
+    return testing::Value(std::array{futures[0].get(), futures[1].get()}, subsets);
+  }));
 }
 
 // ThreadSanitizer reports it if the workers' objects share an arena, or if a move is not synchronized.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/scheduling.h"
 #include "rpc/empty_polls.h"
 #include "server/frontend/health.h"
 #include "server/frontend/stream_call.h"
@@ -42,6 +43,7 @@ FrontendThread::~FrontendThread() {
 }
 
 void FrontendThread::run_loop() {
+  set_time_slice(kIoTimeSlice);
   TickClock& tick_clock = environment_.runtime.get_tick_clock();
   IterationPacer pacer;
   while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {

@@ -6,6 +6,7 @@
 #include <future>
 #include <random>
 
+#include "base/affinity.h"
 #include "config/stored_config.h"
 #include "net/certificates.h"
 #include "protocol/messaging/outbox.h"
@@ -51,6 +52,11 @@ ServerOptions limit_server_options(const ClusterConfig& config, ServerOptions op
   options.limits =
       MemoryPlan(config.nodes[options.node].resources.memory_budget_bytes).limit_frontend(options.limits);
   return options;
+}
+
+// The other threads of a busy node use a fifth of its cores.
+size_t count_worker_cores(const NodeResources& resources) {
+  return std::clamp<size_t>(get_allowed_cores().size() * 4 / 5, 1, resources.worker_threads);
 }
 
 // Runs `query` in an iteration of each worker, and returns the results that are ready by `deadline`, or when
@@ -101,7 +107,7 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       buffer_pool_(options_.limits.node_buffer_bytes),
       large_request_pool_(options_.limits.large_request_bytes, topology_.shards.size()),
       queued_result_limit_(options_.limits.node_buffer_bytes),
-      tick_clock_(options_.limits.min_tick_period, get_node_config().resources.worker_threads),
+      tick_clock_(options_.limits.min_tick_period, count_worker_cores(get_node_config().resources)),
       answer_queues_(get_node_config().resources.frontend_threads + 1),
       worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this),
       topology_cache_(get_node_config().data_directory, config_.cluster_id, topology_, options_.versions,

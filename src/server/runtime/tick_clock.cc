@@ -17,8 +17,8 @@ Duration scale_duration(Duration duration, double factor) {
 
 }  // namespace
 
-TickClock::TickClock(Duration min_period, size_t worker_count)
-    : min_period_(min_period), worker_count_(worker_count), period_(min_period) {}
+TickClock::TickClock(Duration min_period, size_t core_count)
+    : min_period_(min_period), core_count_(core_count), period_(min_period) {}
 
 Duration TickClock::get_period() const {
   const std::lock_guard lock(mutex_);
@@ -64,7 +64,7 @@ void TickClock::update_period(Time now) {
   const Duration window = now - window_start_;
   if (window < kUtilizationWindow) return;
   const double utilization = window_busy_time_ / std::chrono::duration<double, std::micro>(window) /
-                             static_cast<double>(worker_count_);
+                             static_cast<double>(core_count_);
   const double load = utilization / kMaxUtilizationAtMinPeriod;
   // The mean with the previous period damps the feedback: a longer period lowers the utilization.
   const Duration period = scale_duration(min_period_, std::clamp<double>(load * load, 1, kMaxPeriodFactor));

@@ -32,7 +32,8 @@ class TickClock {
     Time next_deadline;
   };
 
-  TickClock(Duration min_period, size_t worker_count);
+  // The workers' utilization is relative to `core_count`.
+  TickClock(Duration min_period, size_t core_count);
 
   Duration get_period() const;
   // Returns the next time after `now` at which a thread should read its sockets for the workers.
@@ -49,7 +50,7 @@ class TickClock {
   void update_period(Time now);
 
   const Duration min_period_;
-  const size_t worker_count_;
+  const size_t core_count_;
 
   mutable std::mutex mutex_;
   Duration period_;

@@ -1,68 +1,71 @@
 #include "server/runtime/worker_assignment.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tideline {
 
-WorkerAssignment::WorkerAssignment(size_t worker_count, Time now)
-    : workers_(worker_count),
+WorkerAssignment::WorkerAssignment(size_t worker_count, size_t core_count, Time now)
+    : max_load_thread_count_(std::clamp<size_t>(core_count, 1, worker_count)),
+      workers_(worker_count),
+      is_thread_busy_(worker_count),
       thread_count_(worker_count),
-      window_start_(now),
-      load_thread_count_(worker_count) {
-  assign_threads(worker_count);
+      load_thread_count_(worker_count),
+      window_start_(now) {
+  for (size_t index = 0; index < worker_count; ++index) workers_[index].thread_index = index;
 }
 
-void WorkerAssignment::begin_iteration(size_t worker_index, Time now) {
-  workers_[worker_index].iteration = {get_thread(worker_index), now};
+bool WorkerAssignment::has_workers(size_t thread_index) const {
+  return std::ranges::find(workers_, thread_index, &WorkerState::thread_index) != workers_.end();
+}
+
+bool WorkerAssignment::can_run(size_t thread_index, size_t worker_index) const {
+  const WorkerState& worker = workers_[worker_index];
+  return !worker.iteration && thread_index < thread_count_ &&
+         (worker.thread_index == thread_index || is_thread_busy_[worker.thread_index]);
+}
+
+void WorkerAssignment::begin_iteration(size_t thread_index, size_t worker_index, Time now) {
+  workers_[worker_index] = {thread_index, Iteration{thread_index, now}};
+  is_thread_busy_[thread_index] = true;
 }
 
 void WorkerAssignment::end_iteration(size_t worker_index, Time now) {
-  WorkerState& worker = workers_[worker_index];
-  worker.window_busy_time += now - worker.iteration.value().start;
-  worker.iteration.reset();
+  const Iteration iteration = std::exchange(workers_[worker_index].iteration, std::nullopt).value();
+  window_busy_time_ += now - std::max(iteration.start, window_start_);
+  is_thread_busy_[iteration.thread_index] = false;
 }
 
 bool WorkerAssignment::update_assignment(Time now) {
-  size_t thread_count = thread_count_;
-  const auto is_stalled = [&](const WorkerState& worker) {
-    return worker.iteration && now - worker.iteration->start > kMaxSharedIteration;
-  };
-  if (std::ranges::any_of(workers_, is_stalled)) {
-    thread_count = workers_.size();
-  } else if (const Duration window = now - window_start_; window >= kUtilizationWindow) {
-    thread_count = load_thread_count_ =
-        std::clamp(load_thread_count_, find_thread_count(window * kGrowthPercent / 100),
-                   find_thread_count(window * kShrinkPercent / 100));
-    for (WorkerState& worker : workers_) worker.window_busy_time = {};
-    window_start_ = now;
+  const size_t load_thread_count =
+      now - window_start_ < kUtilizationWindow ? load_thread_count_ : finish_window(now);
+  const Duration max_iteration =
+      load_thread_count < max_load_thread_count_ ? kMaxSharedIteration : kMaxSharedIterationWithoutSpareCore;
+  const size_t long_iteration_count = std::ranges::count_if(workers_, [&](const WorkerState& worker) {
+    return worker.iteration && now - worker.iteration->start > max_iteration;
+  });
+  const size_t thread_count = std::min(load_thread_count + long_iteration_count, workers_.size());
+  if (thread_count == thread_count_ && load_thread_count == load_thread_count_) return false;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    size_t& thread_index = workers_[index].thread_index;
+    if (load_thread_count != load_thread_count_ || thread_index >= thread_count)
+      thread_index = index % load_thread_count;
   }
-  if (thread_count == thread_count_) return false;
-  assign_threads(thread_count);
+  thread_count_ = thread_count;
+  load_thread_count_ = load_thread_count;
   return true;
 }
 
-size_t WorkerAssignment::find_thread_count(Duration max_busy_time) const {
-  for (size_t thread_count = 1; thread_count < workers_.size(); ++thread_count) {
-    std::vector<Duration> busy_times(thread_count);
-    for (size_t index = 0; index < workers_.size(); ++index)
-      busy_times[index % thread_count] += workers_[index].window_busy_time;
-    if (std::ranges::max(busy_times) <= max_busy_time) return thread_count;
+size_t WorkerAssignment::finish_window(Time now) {
+  Duration busy_time = std::exchange(window_busy_time_, {});
+  for (const WorkerState& worker : workers_) {
+    if (worker.iteration) busy_time += now - std::max(worker.iteration->start, window_start_);
   }
-  return workers_.size();
-}
-
-void WorkerAssignment::assign_threads(size_t thread_count) {
-  thread_count_ = thread_count;
-  for (size_t index = 0; index < workers_.size(); ++index)
-    workers_[index].thread_index = index % thread_count;
-  if (thread_count < workers_.size()) return;
-  // A running worker keeps its thread, which no other worker then waits for.
-  for (WorkerState& worker : workers_) {
-    if (!worker.iteration) continue;
-    const auto other =
-        std::ranges::find(workers_, worker.iteration->thread_index, &WorkerState::thread_index);
-    std::swap(worker.thread_index, other->thread_index);
-  }
+  const Duration window = now - std::exchange(window_start_, now);
+  const auto count_threads = [&](int percent) {
+    return std::min<size_t>(1 + busy_time / (window * percent / 100), max_load_thread_count_);
+  };
+  return std::clamp(load_thread_count_, count_threads(kGrowthPercent), count_threads(kShrinkPercent));
 }
 
 }  // namespace tideline

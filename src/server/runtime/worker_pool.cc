@@ -24,7 +24,7 @@ WorkerPool::WorkerPool(size_t worker_count, TickClock& tick_clock, PooledWorkers
     : tick_clock_(tick_clock),
       workers_(workers),
       cores_(get_allowed_cores()),
-      assignment_(worker_count, read_monotonic_clock()),
+      assignment_(worker_count, cores_.size(), read_monotonic_clock()),
       worker_states_(worker_count),
       threads_(worker_count) {}
 
@@ -48,6 +48,10 @@ void WorkerPool::wake_worker(size_t worker_index) {
   Lock lock(mutex_);
   update_assignment(read_monotonic_clock());
   worker_states_[worker_index].has_input = true;
+  // The worker may be waiting behind a long iteration.
+  for (size_t index = assignment_.get_load_thread_count(); index < assignment_.get_thread_count(); ++index) {
+    if (assignment_.can_run(index, worker_index) && !threads_[index].is_signaled) signal_thread(index);
+  }
   ThreadState& thread = threads_[assignment_.get_thread(worker_index)];
   if (std::exchange(thread.is_signaled, true)) return;
   lock.unlock();
@@ -64,62 +68,87 @@ void WorkerPool::run_loop(size_t thread_index) {
       tick = tick_clock_.join_next_tick(now);
       std::this_thread::sleep_until(*tick);
     }
+    const Duration period = tick_clock_.get_period();
     Lock lock(mutex_);
-    if (!tick) wait_for_input(thread_index, lock);
+    if (!tick) wait_for_input(thread_index, period, lock);
     const Time start = read_monotonic_clock();
     update_assignment(start);
     threads_[thread_index].is_signaled = false;
     is_last_round = should_stop_;
-    if (const size_t thread_count = assignment_.get_thread_count();
-        thread_index < thread_count && std::exchange(bound_thread_count, thread_count) != thread_count) {
+    if (const size_t thread_count = assignment_.get_load_thread_count();
+        std::exchange(bound_thread_count, thread_count) != thread_count) {
       lock.unlock();
       // Otherwise the kernel may queue two busy threads on one core while another is idle.
       const std::vector<int> subset = select_core_subset(cores_, thread_index, thread_count);
-      set_allowed_cores(subset.empty() ? cores_ : subset);
+      set_allowed_cores(subset.empty() || thread_index >= thread_count ? cores_ : subset);
       lock.lock();
     }
-    const bool has_run = run_workers(thread_index, lock);
-    has_backlog = get_first_deadline(thread_index) == Time::min();
+    const bool has_run = run_workers({thread_index, start, tick.value_or(start - period)}, lock);
+    has_backlog = get_first_deadline(thread_index, period) == Time::min();
     lock.unlock();
     if (has_run || tick) flush_outputs(tick, start);
-    if (has_run) pacer.record_iteration(start, tick_clock_.get_period());
+    if (has_run) pacer.record_iteration(start, period);
   }
 }
 
-void WorkerPool::wait_for_input(size_t thread_index, Lock& lock) {
-  const bool checks_stalls = thread_index == assignment_.get_thread_count();
+void WorkerPool::wait_for_input(size_t thread_index, Duration period, Lock& lock) {
+  const bool checks_stalls =
+      thread_index <= assignment_.get_thread_count() && !assignment_.has_workers(thread_index);
   const Time now = read_monotonic_clock();
-  const Time deadline =
-      std::min(now + (checks_stalls ? kStallCheckInterval : kMaxWait), get_first_deadline(thread_index));
+  const Time deadline = std::min(now + (checks_stalls ? kStallCheckInterval : kMaxWait),
+                                 get_first_deadline(thread_index, period));
   ThreadState& thread = threads_[thread_index];
   if (deadline > now) thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
 }
 
-Time WorkerPool::get_first_deadline(size_t thread_index) const {
-  Time deadline = Time::max();
+Time WorkerPool::get_first_deadline(size_t thread_index, Duration period) const {
+  Time first_deadline = Time::max();
   for (size_t index = 0; index < worker_states_.size(); ++index) {
-    if (assignment_.get_thread(index) == thread_index && !assignment_.is_running(index))
-      deadline = std::min(deadline, worker_states_[index].deadline);
+    if (!assignment_.can_run(thread_index, index)) continue;
+    const WorkerState& state = worker_states_[index];
+    Time deadline = state.has_input ? std::min(state.deadline, state.start) : state.deadline;
+    if (assignment_.get_thread(index) != thread_index) deadline = std::max(deadline, state.start + period);
+    first_deadline = std::min(first_deadline, deadline);
   }
-  return deadline;
+  return first_deadline;
 }
 
-bool WorkerPool::run_workers(size_t thread_index, Lock& lock) {
-  bool has_run = false;
+std::optional<size_t> WorkerPool::select_worker(const Round& round, Time now) const {
+  std::optional<size_t> selected_index;
+  std::pair<bool, Duration> highest_priority;
   for (size_t index = 0; index < worker_states_.size(); ++index) {
-    if (assignment_.get_thread(index) != thread_index || assignment_.is_running(index)) continue;
-    WorkerState& state = worker_states_[index];
-    const Time start = read_monotonic_clock();
-    if (!std::exchange(state.has_input, false) && start < state.deadline) continue;
+    const WorkerState& state = worker_states_[index];
+    if (!assignment_.can_run(round.thread_index, index) || (!state.has_input && now < state.deadline))
+      continue;
+    const bool is_own = assignment_.get_thread(index) == round.thread_index;
+    if (state.start >= (is_own ? round.start : round.takeover_time)) continue;
+    // The longest goes first, so that other threads can take over the rest.
+    if (const std::pair priority(is_own, state.duration); !selected_index || priority > highest_priority) {
+      selected_index = index;
+      highest_priority = priority;
+    }
+  }
+  return selected_index;
+}
+
+bool WorkerPool::run_workers(const Round& round, Lock& lock) {
+  bool has_run = false;
+  for (Time now = round.start; const std::optional<size_t> index = select_worker(round, now);) {
+    WorkerState& state = worker_states_[*index];
+    state.has_input = false;
+    state.start = now;
     started_worker_count_ += !std::exchange(state.has_started, true);
-    assignment_.begin_iteration(index, start);
+    assignment_.begin_iteration(round.thread_index, *index, now);
     lock.unlock();
-    const Time deadline = workers_.run_iteration(index);
+    const Time deadline = workers_.run_iteration(*index);
     lock.lock();
+    now = read_monotonic_clock();
     state.deadline = deadline;
-    assignment_.end_iteration(index, read_monotonic_clock());
+    state.duration = now - state.start;
+    assignment_.end_iteration(*index, now);
     // The worker's new thread has skipped it meanwhile.
-    if (assignment_.get_thread(index) != thread_index) signal_thread(assignment_.get_thread(index));
+    if (const size_t owner = assignment_.get_thread(*index); owner != round.thread_index)
+      signal_thread(owner);
     has_run = true;
   }
   return has_run;
@@ -127,7 +156,9 @@ bool WorkerPool::run_workers(size_t thread_index, Lock& lock) {
 
 void WorkerPool::update_assignment(Time now) {
   if (started_worker_count_ < worker_states_.size() || !assignment_.update_assignment(now)) return;
-  for (size_t index = 0; index < threads_.size(); ++index) signal_thread(index);
+  // The first inactive thread now checks for stalls.
+  const size_t thread_count = std::min(assignment_.get_thread_count() + 1, threads_.size());
+  for (size_t index = 0; index < thread_count; ++index) signal_thread(index);
 }
 
 void WorkerPool::signal_thread(size_t thread_index) {

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -43,21 +44,33 @@ class WorkerPool {
     bool has_started = false;
     bool has_input = false;
     Time deadline;
+    // Of the last iteration.
+    Time start;
+    Duration duration{0};
   };
   struct ThreadState {
     std::condition_variable condition;
     bool is_signaled = false;
     std::thread thread;
   };
+  // In one round, a thread runs each of its workers at most once, and then those that it can take over.
+  struct Round {
+    size_t thread_index = 0;
+    Time start;
+    // A worker whose last iteration started at or after this time is not taken over.
+    Time takeover_time;
+  };
   using Lock = std::unique_lock<std::mutex>;
 
   void run_loop(size_t thread_index);
-  // Returns at a signal or at the first deadline of the thread's workers.
-  void wait_for_input(size_t thread_index, Lock& lock);
-  // Runs those of the thread's workers that have an input or a due deadline. Returns false if none has.
-  bool run_workers(size_t thread_index, Lock& lock);
-  // Returns the first deadline of those of the thread's workers that are not running.
-  Time get_first_deadline(size_t thread_index) const;
+  // Returns at a signal or at get_first_deadline.
+  void wait_for_input(size_t thread_index, Duration period, Lock& lock);
+  // Returns when the thread next has a worker to run, if no further input arrives.
+  Time get_first_deadline(size_t thread_index, Duration period) const;
+  // Returns the next worker of `round` that has an input or a due deadline.
+  std::optional<size_t> select_worker(const Round& round, Time now) const;
+  // Returns false if no worker had to run.
+  bool run_workers(const Round& round, Lock& lock);
   void update_assignment(Time now);
   void signal_thread(size_t thread_index);
   void flush_outputs(std::optional<Time> tick, Time start);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/scheduling.h"
 #include "storage/io/checksum.h"
 #include "storage/io/direct_reader.h"
 #include "storage/log/checkpoint_pacing.h"
@@ -53,6 +54,7 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
   synced_sequence_ = submitted_sequence_ = index_.sequence;
   writer_thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "log-write");
+    set_time_slice(kIoTimeSlice);
     stop_signal_.run_task([this] { run_writer(); });
   });
 }
