@@ -178,8 +178,9 @@ bool DurabilityTracker::is_missing_cut_table(ShardId shard) const {
 void DurabilityTracker::describe_shard(ShardId shard, Time now, ShardView& view) const {
   const ShardState& state = shards_[shard];
   view.durable_index = state.watermark;
-  for (const Bucket& bucket : state.buckets) {
-    if (!bucket.waiters.empty()) view.waiter_count += bucket.addresses.size();
+  for (size_t index = 0; index < state.buckets.size(); ++index) {
+    if (state.used_buckets[index] && !state.buckets[index].waiters.empty())
+      view.waiter_count += state.buckets[index].addresses.size();
   }
   if (view.waiter_count > 0) view.stalled_for = now - state.last_progress;
 }

@@ -4,6 +4,7 @@
 
 #include <mimalloc.h>
 
+#include "base/prefetch.h"
 #include "server/runtime/large_block_heap.h"
 #include "server/runtime/memory_plan.h"
 
@@ -27,7 +28,13 @@ std::span<char> large_block_region;
 }
 
 void* allocate_memory(size_t size) {
-  return size < kMinLargeBlockBytes ? mi_new(size) : allocate_large_block(size);
+  if (size >= kMinLargeBlockBytes) return allocate_large_block(size);
+  void* block = mi_new(size);
+  // The block still starts with its link in mimalloc's free list. The next allocation of this size has to
+  // read that block, which was often freed a round trip ago or by another thread. Any other address is
+  // harmless.
+  prefetch_memory(*static_cast<void* const volatile*>(block));
+  return block;
 }
 
 void free_memory(void* block) {

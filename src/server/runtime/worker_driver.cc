@@ -4,12 +4,14 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "base/prefetch.h"
 #include "server/logging.h"
 
 namespace tideline {
 namespace {
 
 constexpr size_t kMaxCopiedAnswerBytes = size_t{64} << 10;
+constexpr size_t kMaxPrefetchedPacketBytes = 1024;
 // No admission limits the pieces that other workers send to a hot shard. An iteration that took them all
 // would grow without bound, and so delay heartbeats until the followers campaign. This is about 30 ms of
 // work.
@@ -35,6 +37,16 @@ void submit_sends(Worker& worker, const SendBatch& batch) {
   for (const uint32_t slot : batch.cancelled_slots)
     requests.push_back(make_request_key(batch.frontend_index, slot));
   worker.cancel_reads(requests);
+}
+
+// Other threads have written the batches. Each loop overlaps the cache misses of one level of pointers.
+void prefetch_packets(std::span<const SharedPacketBatch> batches) {
+  for (const SharedPacketBatch& batch : batches) prefetch_object(batch.get());
+  for (const SharedPacketBatch& batch : batches) prefetch_object(batch->packets.data());
+  for (const SharedPacketBatch& batch : batches) {
+    for (const PacketBatch::Packet& packet : batch->packets)
+      prefetch_bytes(packet.bytes.data(), std::min(packet.bytes.size(), kMaxPrefetchedPacketBytes));
+  }
 }
 
 std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index) {
@@ -70,6 +82,7 @@ void WorkerDriver::post_input(const auto& add_input) {
   {
     const std::lock_guard lock(inputs_mutex_);
     add_input(pending_inputs_);
+    if (std::exchange(is_woken_, true)) return;
   }
   wake_worker_();
 }
@@ -108,6 +121,7 @@ Time WorkerDriver::run_iteration() {
 bool WorkerDriver::take_inputs() {
   std::unique_lock lock(inputs_mutex_);
   std::swap(inputs_, pending_inputs_);
+  is_woken_ = false;
   size_t lost_packet_count = packet_backlog_.take_batches(packet_batches_);
   first_arrival_time_ = deferrable_backlog_.get_first_arrival_time();
   lost_packet_count += deferrable_backlog_.take_batches(packet_batches_, kMaxDeferrableBytes);
@@ -121,6 +135,7 @@ bool WorkerDriver::take_inputs() {
 }
 
 void WorkerDriver::apply_inputs(Worker& worker) {
+  prefetch_packets(packet_batches_);
   for (SharedPacketBatch& batch : packet_batches_) {
     for (const PacketBatch::Packet& packet : batch->packets)
       worker.receive_packet(packet.sender, packet.bytes);

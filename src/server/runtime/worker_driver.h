@@ -36,8 +36,8 @@ class WorkerDriver final : private WorkerHost {
  public:
   using Task = std::function<void(Worker&)>;
 
-  // `wake_worker` is called after each post, and must cause a run_iteration. The deferrable batches and the
-  // others each get a copy of `packet_backlog`.
+  // `wake_worker` is called after the first post since an iteration, and must cause a run_iteration. The
+  // deferrable batches and the others each get a copy of `packet_backlog`.
   WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
                PacketBacklog packet_backlog, std::function<void()> wake_worker);
   ~WorkerDriver() override { destroy_worker(); }
@@ -80,6 +80,8 @@ class WorkerDriver final : private WorkerHost {
   const std::function<void()> wake_worker_;
   std::mutex inputs_mutex_;
   Inputs pending_inputs_;
+  // wake_worker_ has been called since the inputs were last taken.
+  bool is_woken_ = false;
   PacketBacklog deferrable_backlog_;
   // That of the deferrable batches of this iteration.
   Time first_arrival_time_;
