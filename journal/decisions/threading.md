@@ -180,3 +180,54 @@ The batches were not measured by themselves.
 | Profile-guided optimization | 10% of the workers | `make` would have to run a cluster and build twice |
 
 The gains other than the first are estimates.
+
+## More workers than busy threads
+
+With four workers on a site's five cores, 1,000,000/s was partly refused while the servers used 20 of their 25 cores. The workers averaged 76 to 82% of a
+core, and the busiest had 94 to 99%. Thirteen leaders do not divide by four, and a merchant's shard has more than twice the work of another.
+
+| Option | Verdict |
+|---|---|
+| Move a replica to another `Worker` | A leader's objects are linked into its worker's durability tracker, arenas and log batches, and messages for it are in the queues of both workers. Not built. |
+| Hand the shard to another node, and create its replica again on another worker | Two handovers and a cold overlay for each move. Not built. |
+| Deal followers out so that they even out the leaders | After a failover, one worker would lead most of the failed node's shards. |
+| **Smaller workers, which move between threads** | A worker already owns all its state. Chosen. |
+
+The pool now sets the thread count from the sum of the workers' times, at most one per core. A thread runs its own workers, the longest first. It then takes over
+any worker that has waited a tick behind a busy thread, and keeps it. No per-worker statistics are needed, and a saturated worker ends up alone on its thread.
+
+All figures are single runs of 4 or 5 s with 3 or 4 million accounts on 32 cores, from several hosts of unequal speed. Compare only within a group.
+So few accounts were a mistake: at these rates, their lock conflicts alone make the p99 excess 74 ms in the replay.
+
+| `payments` | Workers | Sends refused | Excess p50; p99, ms | Server CPU, us |
+|---|---|---|---|---|
+| 1,000,000/s, earlier pool | 3 | 554,000 | 45; infinite | 19.7 |
+| | 4 (three runs) | 20,000-323,000 | 29-70; 137 to infinite | 20.1-25.3 |
+| | 5 | 20,000 | 20; 139 | 20.2 |
+| 900,000/s, new pool, quiet host | 4 | 36,000 | 26; 205 | 21.4 |
+| | 7 | 0 | 25; 95 | 21.9 |
+| 900,000/s, new pool, contended host | 4; 5; 7 | 83,000; 32,000; 34,000 | 38; 32; 44 at the median | 24.9; 22.9; 24.4 |
+| 250,000/s, new pool | 4; 5; 7 | 0 | 6.1-6.6; 11-12 | 40.8; 40.6; 48.6 |
+
+Every worker reads all packets and tracks all shards' publications, so seven cost a fifth more at light load. The default of the local cluster became six, and that
+of a server one per core up to eight.
+
+- **Short time slices** for the front end, the transport and the log let them preempt a worker when they wake. At 1,300,000/s offered, the transport's and the log's waits
+  in run queues fell by 30 to 40%, and the median provisional latency from 42 to 28 ms. That run also had flushes under `SCHED_IDLE`, which by itself changed nothing at
+  1,000,000/s.
+- An iteration of over 3 ms at first activated another thread even on a saturated node. The workers then waited in run queues for two thirds of their run time. Without a
+  spare core, the limit is now 30 ms.
+
+### What did not help
+
+| Variant | Result |
+|---|---|
+| No core partition and no binding | 900,000/s: 5,200 refused instead of 0, and 23.9 us instead of 21.9 |
+| No binding within the partition | 900,000/s: median excess 74 ms instead of 44 |
+| One thread fewer than cores | 900,000/s: 56 ms instead of 44 |
+| Ticks of at most 1.5 ms instead of 2.4 | 900,000/s: 51 ms instead of 44, and 5% more CPU |
+| Three times the nice value for flushes | No difference |
+| Zeros written 256 KiB ahead in a growing log segment | 250,000/s: excess 5.9; 9.5 ms instead of 6.2; 10.1, and the same CPU. It doubles the log's writes until the first segment is recycled, after which it gains nothing. Not kept. |
+
+At 250,000/s, one worker with ticks of 2.4 ms cost 22.1 us at a median excess of 14.5 ms; two cost 33.0 at 7.4 ms, and four 37.5 at 6.2 ms. Of the last, the workers have
+23.6 us, the front end 5.4, the log 4.4 and the transport 2.9.

@@ -53,7 +53,8 @@ uint64_t choose_memory_budget(uint64_t usable_memory_bytes);
 
 // The defaults suit a node that has its machine or its cgroup to itself. See journal/decisions/scale-out.md.
 struct NodeResources {
-  int worker_threads = std::clamp(count_cores() / 2, 1, kMaxThreadCount);
+  // With fewer, the busiest worker limits a node whose other cores are idle. Each costs time at light load.
+  int worker_threads = std::clamp(count_cores() / 2, std::min(count_cores(), 8), kMaxThreadCount);
   int frontend_threads = std::clamp(count_cores() / 4, 1, kMaxThreadCount);
   uint64_t memory_budget_bytes = choose_memory_budget(get_usable_memory_bytes());
   // The log that a node keeps for followers that are behind. Beyond it they get a snapshot.
