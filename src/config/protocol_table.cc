@@ -22,6 +22,7 @@ constexpr Option<Duration> kDurationOptions[] = {
     {"epoch_interval", &ProtocolOptions::epoch_interval, 50us, 1s},
     {"heartbeat_interval", &ProtocolOptions::heartbeat_interval, 1ms, 1min},
     {"election_timeout", &ProtocolOptions::election_timeout, 10ms, 10min},
+    {"leader_probation", &ProtocolOptions::leader_probation, 10ms, 1h},
     {"lock_timeout", &ProtocolOptions::lock_timeout, 10ms, 1h},
     {"send_timeout", &ProtocolOptions::send_timeout, 10ms, 1h},
 };

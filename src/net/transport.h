@@ -55,6 +55,8 @@ struct TransportOptions {
   Duration peer_timeout = std::chrono::seconds(3);
   // Sends parity on links that lose datagrams. Without it, each loss stalls a lane for a round trip.
   bool use_error_correction = true;
+  // Runs like a FrameHandler, for each datagram of a session that is authentic and new.
+  std::function<void(NodeId sender)> on_datagram = [](NodeId /*sender*/) {};
   // Returns when the transport's thread next reads its socket and sends, while it is busy.
   std::function<Time(Time now)> get_next_poll_time = [](Time now) { return now + kTransportBatchPeriod; };
 };

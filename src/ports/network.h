@@ -30,12 +30,17 @@ constexpr size_t kLaneCount = 5;
 // No packet is larger. Packets for one node and lane may be concatenated into one packet.
 constexpr size_t kMaxPacketBytes = size_t{1} << 30;
 
+// Follows from the time since the last datagram of a node. See FailureDetector.
+enum class Liveness : uint8_t { kAlive, kSuspected, kFailed };
+
 // What a node has measured about its link to another node.
 struct LinkState {
   bool is_connected = false;
   Duration round_trip{0};
   // While the link is disconnected: a node that is connected to both ends, or kNoNode.
   NodeId relay = kNoNode;
+  Liveness liveness = Liveness::kAlive;
+  Time liveness_changed_at = Time::min();
 };
 
 }  // namespace tideline

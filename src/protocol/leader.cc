@@ -151,20 +151,24 @@ void Leader::seal_epoch() {
   advance_clock();
   quorum_.complete_header();
   lag_monitor_.record_sealed_epoch(builder_.get_index());
-  replica_.log.append_epoch(builder_.seal_epoch(replica_.applier.get_applied_index()));
+  Epoch epoch = builder_.seal_epoch(replica_.applier.get_applied_index());
+  sealed_bytes_ += epoch.payload->size();
+  replica_.log.append_epoch(std::move(epoch));
   next_seal_ = context_.clock.now + context_.options.epoch_interval;
   ++context_.counters.epochs_sealed;
 }
 
 void Leader::broadcast_status() {
-  const LeaderStatus status{.shard = replica_.shard,
-                            .term = get_term(),
-                            .last_index = replica_.log.get_last_index(),
-                            .durable_index = get_watermark(),
-                            .is_handing_over = handover_.is_active(),
-                            .is_lagging = lag_monitor_.is_lagging(),
-                            .clock = builder_.get_clock(),
-                            .term_id = term_id_};
+  const LeaderStatus status{
+      .shard = replica_.shard,
+      .term = get_term(),
+      .last_index = replica_.log.get_last_index(),
+      .durable_index = get_watermark(),
+      .is_handing_over = handover_.is_active(),
+      .is_lagging = lag_monitor_.is_lagging(),
+      .clock = builder_.get_clock(),
+      .term_id = term_id_,
+      .epoch_bytes_per_second = static_cast<uint32_t>(std::min(epoch_bytes_per_second_, double{UINT32_MAX}))};
   context_.outbox.broadcast_message(status);
 }
 
@@ -188,6 +192,9 @@ Impairment Leader::find_impairment() const {
 }
 
 void Leader::on_heartbeat() {
+  const double recent_rate = static_cast<double>(std::exchange(sealed_bytes_, 0)) /
+                             std::chrono::duration<double>(context_.options.heartbeat_interval).count();
+  epoch_bytes_per_second_ += (recent_rate - epoch_bytes_per_second_) / 8;
   for (FollowerLink& link : links_) link.on_heartbeat();
   quorum_.on_heartbeat();
   if (const std::optional<HotPartitionList> list = executor_.take_hot_partitions())

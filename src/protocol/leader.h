@@ -127,6 +127,10 @@ class Leader : private OpenRecordVisitor {
   Handover handover_;
   IdleSchedule idle_schedule_;
   Time next_seal_;
+  // Since the last heartbeat.
+  uint64_t sealed_bytes_ = 0;
+  // A moving average over about eight heartbeats.
+  double epoch_bytes_per_second_ = 0;
 };
 
 }  // namespace tideline

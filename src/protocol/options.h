@@ -45,6 +45,9 @@ struct ProtocolOptions {
   Duration heartbeat_interval = std::chrono::milliseconds(100);
   // A follower campaigns after this long without a message from its leader, or longer on slow links.
   Duration election_timeout = std::chrono::milliseconds(450);
+  // A node that has failed twice while it led gets no shard until it has run for this long. Each further
+  // failure doubles that, up to 64 times.
+  Duration leader_probation = std::chrono::seconds(30);
   // A piece that waits longer for locks is aborted.
   Duration lock_timeout = std::chrono::seconds(5);
   // A gateway answers kUnknown after this long.

@@ -66,6 +66,10 @@ namespace tideline {
   Y(overlap_membership_changes) /* A change does not wait until the previous one is durable. */              \
   Y(campaign_below_bound)       /* A replica campaigns although its log ends before its bound. */            \
   Y(checkpoint_drops_prepare_clock) /* A restored prepare holds back the checkpoint's clock. */              \
+  Y(ignore_voter_log)           /* A successor counts a vote although it lacks the voter's epochs. */     \
+  Y(reuse_successor_vote)       /* A successor counts a vote of a term in which it voted for another. */  \
+  Y(count_own_stall)            /* A node counts the time in which it did not run as silence. */          \
+  Y(vote_after_own_outage)      /* A follower counts time in which it heard neither peer as silence. */   \
   Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
 
 // clang-format on

@@ -31,6 +31,25 @@ void Replica::route_message(NodeId sender, const LeaderStatus& status) {
     follower_.send_status(sender);
 }
 
+void Replica::route_message(NodeId sender, const SuccessorVote& message) {
+  Election& election = state_.election;
+  const bool can_campaign = follower_.can_campaign();
+  if (can_campaign && election.get_role() == Role::kFollower &&
+      election.is_open_successor_vote(message.reply)) {
+    // In the term of the vote, this replica publishes none of the epochs, and accepts no more from their
+    // leader.
+    election.observe_term(message.reply.requested_term);
+    tail_transfer_.append_epochs(message.tail);
+  }
+  election.handle_successor_vote(sender, message.reply, can_campaign);
+}
+
+void Replica::on_log_read(const LogRead& read) {
+  if (leader_ != nullptr) return leader_->on_log_read(read);
+  tail_transfer_.on_log_read(read);
+  successor_election_.on_log_read(read);
+}
+
 void Replica::route_message(NodeId sender, const HistoryQuery& query) {
   state_.election.record_process(sender, query.process);
   state_.history.answer_query(sender, query);
@@ -123,6 +142,7 @@ void Replica::on_heartbeat() {
     for (const NodeId peer : state_.peers) state_.history.send_query(peer);
   }
   state_.election.on_heartbeat();
+  successor_election_.on_heartbeat();
   follower_.on_heartbeat();
   tail_transfer_.on_heartbeat();
   if (leader_ != nullptr) leader_->on_heartbeat();
@@ -146,6 +166,7 @@ bool Replica::poll_store(size_t& read_byte_count) {
 }
 
 void Replica::advance_replica() {
+  successor_election_.advance_election();
   // A snapshot may be about to replace the store, which must not change under a leader.
   if (!follower_.is_storing_chunk()) {
     // A leader that has left because of an impairment often has the longest log, and would win the shard

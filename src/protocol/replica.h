@@ -10,6 +10,7 @@
 #include "protocol/messages/replication.h"
 #include "protocol/messages/snapshot_read.h"
 #include "protocol/messages/status.h"
+#include "protocol/replication/successor_election.h"
 #include "protocol/replication/tail_transfer.h"
 #include "protocol/snapshot/staleness_prober.h"
 
@@ -22,6 +23,7 @@ class Replica {
         state_(services.replication, std::move(disk)),
         follower_(state_),
         tail_transfer_(state_, follower_),
+        successor_election_(state_, follower_),
         staleness_prober_(services.commit, state_, services.random()) {}
 
   // Handles a message to this replica. `fields` is its encoding. Returns false if it is malformed.
@@ -42,9 +44,7 @@ class Replica {
   }
 
   void on_log_synced(LogSequence sequence) { state_.log.on_log_synced(sequence); }
-  void on_log_read(const LogRead& read) {
-    leader_ != nullptr ? leader_->on_log_read(read) : tail_transfer_.on_log_read(read);
-  }
+  void on_log_read(const LogRead& read);
   void on_heartbeat();
   // Returns true if the store had events. Adds the size of the completed reads to `read_byte_count`.
   bool poll_store(size_t& read_byte_count);
@@ -74,6 +74,10 @@ class Replica {
   void route_message(NodeId sender, const VoteReply& reply) {
     state_.election.handle_vote_reply(sender, reply);
   }
+  void route_message(NodeId sender, const SilenceReport& report) {
+    successor_election_.handle_report(sender, report);
+  }
+  void route_message(NodeId sender, const SuccessorVote& message);
   void route_message(NodeId sender, const WatermarkReply& reply) {
     state_.election.handle_watermark_reply(sender, reply);
   }
@@ -123,6 +127,7 @@ class Replica {
   ReplicaState state_;
   Follower follower_;
   TailTransfer tail_transfer_;
+  SuccessorElection successor_election_;
   StalenessProber staleness_prober_;
   MemoryCharge open_record_charge_{state_.context.memory.open_records};
   std::unique_ptr<Leader> leader_;

@@ -12,7 +12,8 @@ namespace tideline {
 // slow disks or threads must not.
 struct Timeouts {
   explicit Timeouts(const ProtocolOptions& options)
-      : message_hold(2 * options.election_timeout + std::chrono::milliseconds(1100)),
+      : node_failure(std::max<Duration>(std::chrono::milliseconds(100), options.election_timeout * 5 / 9)),
+        message_hold(2 * options.election_timeout + std::chrono::milliseconds(1100)),
         outage_grace(4 * options.election_timeout + std::chrono::seconds(3)),
         worker_stall(std::max<Duration>(std::chrono::seconds(1), 2 * options.election_timeout)),
         replica_lag(std::max<Duration>(std::chrono::seconds(2), 8 * options.heartbeat_interval)),
@@ -23,6 +24,9 @@ struct Timeouts {
   // round trip between two regions.
   static constexpr Duration kShardStall = std::chrono::seconds(1);
 
+  // The followers replace a leader whose whole node is silent for this long. A slow worker or disk on a live
+  // node gets the full election_timeout.
+  Duration node_failure;
   // A message waits this long for a leader, so that a transaction outlasts a failover instead of being
   // aborted.
   Duration message_hold;

@@ -246,6 +246,12 @@ class Worker::State {
     return true;
   }
 
+  bool route_message(NodeId sender, const SuccessorNotice& notice) {
+    if (!is_replica(notice.shard, sender) || !is_replica(notice.shard, notice.node)) return false;
+    services.cluster_view.record_successor(notice, services.clock.now);
+    return true;
+  }
+
   bool route_message(NodeId sender, CutAnnouncement& announcement) {
     if (!is_replica(announcement.shard, sender)) return false;
     services.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
@@ -273,6 +279,7 @@ class Worker::State {
 
   bool route_message(NodeId sender, const ReadinessReport& report) {
     restart_readiness.record_report(sender, report);
+    services.peer_health.record_report(sender, report);
     return true;
   }
 
@@ -349,6 +356,7 @@ class Worker::State {
     services.heartbeat_delay.add_sample(std::min(services.clock.now - next_heartbeat_, interval));
     next_heartbeat_ = services.clock.now + interval - services.clock.now.time_since_epoch() % interval;
     services.cluster_view.recompute_highest_clock();
+    services.peer_health.update_nodes();
     for (const auto& replica : replicas) replica->on_heartbeat();
     if (const PieceLimit limit = piece_throttle.finish_interval(services.clock.now); !limit.shards.empty())
       services.outbox.broadcast_message(limit);
@@ -516,9 +524,9 @@ WorkerStatus Worker::get_status() const {
   }
   for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
     const ClusterView::Leader& leader = services.cluster_view.get_leader(shard);
-    const bool is_available = services.cluster_view.is_available(shard, services.clock.now);
+    const bool has_leader = services.cluster_view.has_leader(shard, services.clock.now);
     ShardView& view =
-        status.shards.emplace_back(ShardView{is_available ? leader.node : kNoNode, leader.status.term});
+        status.shards.emplace_back(ShardView{has_leader ? leader.node : kNoNode, leader.status.term});
     services.tracker.describe_shard(shard, services.clock.now, view);
   }
   return status;

@@ -20,13 +20,14 @@ struct WorkerServices {
         disk_space(topology.nodes.size()),
         tracker(topology.shards.size()),
         cluster_view(topology.nodes.size(), topology.shards.size(), options.election_timeout),
+        peer_health(topology, node, options, cluster_view, clock.now),
         outbox(cluster_view, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
                topology.assign_workers(node, config.worker_count), config.versions),
-        router(topology.shards.size(), cluster_view, outbox, clock.now, options),
+        router(topology.shards.size(), node, cluster_view, outbox, clock.now, options),
         reporter(outbox, node, config.worker_index),
-        replication{topology, options,         node,        config.start, cluster_view,
-                    tracker,  heartbeat_delay, is_stopping, clock,        random,
-                    log,      outbox,          host,        *memory,      counters},
+        replication{topology,        options,     node,  config.start, cluster_view, peer_health, tracker,
+                    heartbeat_delay, is_stopping, clock, random,       log,          outbox,      host,
+                    *memory,         counters},
         commit{topology, options, node,   clock,    cluster_view, piece_limits,
                tracker,  router,  outbox, reporter, counters},
         admission{topology, options, clock, disk_space, outbox, *memory} {
@@ -58,6 +59,7 @@ struct WorkerServices {
   DurabilityTracker tracker;
   ClusterView cluster_view;
   PieceLimits piece_limits;
+  PeerHealth peer_health;
   Outbox outbox;
   LeaderRouter router;
   Reporter reporter;

@@ -47,7 +47,9 @@ void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector
     if (auto keys = handshaker_.receive_datagram(datagram, now)) start_session(*std::move(keys));
   } else if (session_ && header.session_id == session_->get_id()) {
     const double previous_limit = statistics_.send_rate_limit;
+    const uint64_t previous_bytes = statistics_.received_bytes;
     session_->receive_datagram(datagram, now, frames);
+    if (statistics_.received_bytes != previous_bytes) options_.on_datagram(peer_);
     if (statistics_.send_rate_limit < previous_limit && congestion_log_.admit_event(now)) {
       spdlog::warn("the link to peer {} is congested: its limit is now {:.1f} MB/s",
                    options_.nodes[peer_].name, statistics_.send_rate_limit / 1e6);

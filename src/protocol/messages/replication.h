@@ -116,6 +116,39 @@ struct TailReply {
   TIDELINE_FIELDS(first_index, epochs)
 };
 
+// From a follower whose leader's node is silent to the other follower. See SuccessorElection.
+struct SilenceReport {
+  static constexpr MessageSchema kSchema{40, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+
+  Term term = 0;
+  // False withdraws the previous report.
+  bool is_leader_silent = false;
+  ReplicaIdentity identity;
+  // The greater of the sender's log end and its bound.
+  LogEnd log_end;
+  bool can_lead = false;
+  // ReplicaHealth::is_handover_eligible.
+  bool is_healthy = false;
+  bool is_receiver_on_probation = false;
+  // False once the sender has failed to read the epochs that the receiver lacks.
+  bool can_send_tail = false;
+  // The sender's result of choose_successor.
+  NodeId preferred_node = 0;
+  TIDELINE_FIELDS(term, is_leader_silent, identity, log_end, can_lead, is_healthy, is_receiver_on_probation,
+                  can_send_tail, preferred_node)
+};
+
+// A synced vote that the receiver has not requested, from the other follower or from a leader that hands
+// over. Its lane is that of the leader's last epochs, which it must follow.
+struct SuccessorVote {
+  static constexpr MessageSchema kSchema{41, Route::kReplica, Lane::kReplication, Relay::kNever, kVersion5};
+
+  VoteReply reply;
+  // The end of the voter's log, from where that of the receiver's SilenceReport ended.
+  TailReply tail;
+  TIDELINE_FIELDS(reply, tail)
+};
+
 // Carries the epoch after previous_index. With an empty payload, it only tests that the logs match.
 struct Append {
   static constexpr MessageSchema kSchema{30, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
@@ -214,6 +247,6 @@ struct DigestRequest {
 using ReplicationMessages =
     MessageList<VoteRequest, VoteReply, HistoryQuery, HistoryReply, TailRequest, TailReply, Append,
                 FollowerStatus, BoundRequest, BoundReply, TakeOver, SnapshotOffer, SnapshotRequest,
-                SnapshotChunk, MoveRequest, DigestRequest>;
+                SnapshotChunk, MoveRequest, DigestRequest, SilenceReport, SuccessorVote>;
 
 }  // namespace tideline

@@ -22,7 +22,20 @@ struct LeaderStatus {
   bool is_lagging = false;
   uint64_t clock = 0;
   TermId term_id = 0;
-  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id)
+  // The recent load of the shard.
+  uint32_t epoch_bytes_per_second = 0;
+  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id,
+                  epoch_bytes_per_second)
+};
+
+// The sender has cast a SuccessorVote, so `node` will very likely lead `term`.
+struct SuccessorNotice {
+  static constexpr MessageSchema kSchema{15, Route::kAllWorkers, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  ShardId shard = 0;
+  Term term = 0;
+  NodeId node = 0;
+  TIDELINE_FIELDS(shard, term, node)
 };
 
 struct HotPartition {
@@ -66,6 +79,6 @@ struct PieceLimit {
   TIDELINE_FIELDS(refused_share, shards)
 };
 
-using StatusMessages = MessageList<LeaderStatus, HotPartitionList, DiskStatus, PieceLimit>;
+using StatusMessages = MessageList<LeaderStatus, SuccessorNotice, HotPartitionList, DiskStatus, PieceLimit>;
 
 }  // namespace tideline

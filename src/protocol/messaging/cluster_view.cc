@@ -28,6 +28,7 @@ bool ClusterView::record_leader(NodeId sender, const LeaderStatus& status, Time 
     leader.node = sender;
     leader.status = status;
     leader.last_heard = now;
+    if (is_new_term) leader.successor_expiry = Time::min();
     highest_clock_ = std::max(highest_clock_, status.clock);
   }
   return is_new_term;

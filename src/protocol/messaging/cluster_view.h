@@ -21,6 +21,9 @@ class ClusterView {
     Time last_heard;
     // The highest term that has ended without a handover, so that its leader may have lost messages.
     Term last_failed_term = 0;
+    // As in the last SuccessorNotice. It counts until that term begins, or until successor_expiry.
+    NodeId successor = kNoNode;
+    Time successor_expiry = Time::min();
   };
 
   // A leader that is silent for `silence_timeout` counts as unavailable.
@@ -29,14 +32,30 @@ class ClusterView {
   // Returns true if `status` starts a term.
   bool record_leader(NodeId sender, const LeaderStatus& status, Time now);
   void forget_leader(ShardId shard, Term term);
+  void record_successor(const SuccessorNotice& notice, Time now) {
+    Leader& leader = leaders_[notice.shard];
+    if (notice.term <= leader.status.term) return;
+    leader.successor = notice.node;
+    leader.successor_expiry = now + silence_timeout_;
+  }
+  // Returns the node that is about to lead `shard`, or kNoNode.
+  NodeId find_successor(ShardId shard, Time now) const {
+    return now < leaders_[shard].successor_expiry ? leaders_[shard].successor : kNoNode;
+  }
   const Leader& get_leader(ShardId shard) const { return leaders_[shard]; }
   // Unlike is_available, this does not change during a handover.
   bool is_silent(ShardId shard, Time now) const {
     return now - leaders_[shard].last_heard >= silence_timeout_;
   }
-  bool is_available(ShardId shard, Time now) const {
+  bool has_leader(ShardId shard, Time now) const {
     const NodeId node = leaders_[shard].node;
     return node != kNoNode && is_reachable(node) && !is_silent(shard, now);
+  }
+  // False as soon as a message for the leader is likely to be lost, and should wait instead.
+  bool is_available(ShardId shard, Time now) const {
+    if (!has_leader(shard, now) || find_successor(shard, now) != kNoNode) return false;
+    const LinkState& link = links_[leaders_[shard].node];
+    return link.liveness == Liveness::kAlive || link.relay != kNoNode;
   }
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;
@@ -60,6 +79,7 @@ class ClusterView {
   void set_node_count(size_t node_count);
   // Ignores the links to nodes beyond the node count.
   void set_links(std::span<const LinkState> links);
+  const LinkState& get_link(NodeId node) const { return links_[node]; }
   bool is_connected(NodeId node) const { return links_[node].is_connected; }
   NodeId get_relay(NodeId node) const { return links_[node].relay; }
   bool is_reachable(NodeId node) const { return is_connected(node) || get_relay(node) != kNoNode; }

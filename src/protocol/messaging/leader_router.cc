@@ -5,26 +5,27 @@
 namespace tideline {
 
 void LeaderRouter::forward_message(const Envelope& envelope, std::string_view fields) {
-  if (cluster_view_.is_available(envelope.target, now_)) {
-    outbox_.send_encoded(cluster_view_.get_leader(envelope.target).node, envelope, fields);
+  if (const NodeId receiver = find_receiver(envelope.target); receiver != kNoNode) {
+    outbox_.send_encoded(receiver, envelope, fields);
   } else {
-    hold_message(envelope.target, envelope, std::string(fields));
+    queue_message(queues_[envelope.target].for_leader, envelope, std::string(fields));
   }
 }
 
-void LeaderRouter::hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
+void LeaderRouter::queue_message(Queue& queue, const Envelope& envelope, std::string fields) {
   HeldMessage message{envelope, std::move(fields), now_ + hold_timeout_};
   if (held_bytes_ > max_held_bytes_) {
     discard_message(message, Cause::kRequestMemory);
     return;
   }
   held_bytes_ += sizeof message + message.fields.size();
-  queues_[awaited_shard].push_back(std::move(message));
+  queue.push_back(std::move(message));
 }
 
 void LeaderRouter::release_messages() {
   for (ShardId shard = 0; held_bytes_ > 0 && shard < queues_.size(); ++shard) {
-    release_queue(queues_[shard], cluster_view_.is_available(shard, now_));
+    release_queue(queues_[shard].for_leader, find_receiver(shard) != kNoNode);
+    release_queue(queues_[shard].for_other_leaders, cluster_view_.is_available(shard, now_));
   }
 }
 

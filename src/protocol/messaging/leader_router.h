@@ -16,9 +16,10 @@ namespace tideline {
 class LeaderRouter {
  public:
   // `now` is the worker's current time.
-  LeaderRouter(size_t shard_count, const ClusterView& cluster_view, Outbox& outbox, const Time& now,
-               const ProtocolOptions& options)
-      : cluster_view_(cluster_view),
+  LeaderRouter(size_t shard_count, NodeId node, const ClusterView& cluster_view, Outbox& outbox,
+               const Time& now, const ProtocolOptions& options)
+      : node_(node),
+        cluster_view_(cluster_view),
         outbox_(outbox),
         now_(now),
         max_held_bytes_(options.memory_limits.held_message_bytes),
@@ -27,16 +28,18 @@ class LeaderRouter {
 
   template <typename Message>
   void send_to_leader(ShardId shard, const Message& message) {
-    if (cluster_view_.is_available(shard, now_)) {
-      outbox_.send_message(cluster_view_.get_leader(shard).node, shard, message);
+    if (const NodeId receiver = find_receiver(shard); receiver != kNoNode) {
+      outbox_.send_message(receiver, shard, message);
     } else {
-      hold_message(shard, {get_message_type<Message>(), shard}, encode(message));
+      queue_message(queues_[shard].for_leader, {get_message_type<Message>(), shard}, encode(message));
     }
   }
   // Sends an encoded message to the leader of envelope.target.
   void forward_message(const Envelope& envelope, std::string_view fields);
   // Forwards an encoded message once `awaited_shard` is available.
-  void hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields);
+  void hold_message(ShardId awaited_shard, const Envelope& envelope, std::string fields) {
+    queue_message(queues_[awaited_shard].for_other_leaders, envelope, std::move(fields));
+  }
   // Forwards the held messages that can proceed, and discards those that have expired.
   void release_messages();
 
@@ -48,18 +51,32 @@ class LeaderRouter {
   };
 
   using Queue = std::deque<HeldMessage>;
+  // The messages that wait for one shard.
+  struct ShardQueues {
+    Queue for_leader;
+    // Their receivers need the shard's term, so its successor does not suffice.
+    Queue for_other_leaders;
+  };
 
+  // Returns the available leader of `shard`, its successor on another node, or kNoNode.
+  NodeId find_receiver(ShardId shard) const {
+    if (cluster_view_.is_available(shard, now_)) return cluster_view_.get_leader(shard).node;
+    const NodeId successor = cluster_view_.find_successor(shard, now_);
+    return successor == node_ ? kNoNode : successor;
+  }
+  void queue_message(Queue& queue, const Envelope& envelope, std::string fields);
   void release_queue(Queue& queue, bool can_proceed);
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
   void discard_message(const HeldMessage& message, Cause cause);
 
+  const NodeId node_;
   const ClusterView& cluster_view_;
   Outbox& outbox_;
   const Time& now_;
   const size_t max_held_bytes_;
   const Duration hold_timeout_;
   // Indexed by the awaited shard.
-  std::vector<Queue> queues_;
+  std::vector<ShardQueues> queues_;
   size_t held_bytes_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "protocol/messaging/outbox.h"
 #include "protocol/options.h"
 #include "protocol/replication/heartbeat_delay.h"
+#include "protocol/replication/peer_health.h"
 #include "protocol/session/node_start.h"
 #include "protocol/worker_clock.h"
 
@@ -20,6 +21,7 @@ struct ReplicationContext {
   const NodeId node;
   const NodeStart start;
   const ClusterView& cluster_view;
+  const PeerHealth& peer_health;
   const DurabilityTracker& tracker;
   const HeartbeatDelay& heartbeat_delay;
   // The node has begun a planned stop.

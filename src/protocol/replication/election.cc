@@ -108,6 +108,10 @@ bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
       role_ == Role::kLeader ||
       last_leader_contact_ > context_.clock.now - context_.options.election_timeout * 2 / 3;
   if (has_live_leader || request.term <= get_term() || compare_logs(request) < 0) return false;
+  // A node on probation yields to this one, but not for long, since this one may be unable to lead.
+  if (context_.peer_health.is_on_probation(sender) && compare_logs(request) == 0 &&
+      last_leader_contact_ > context_.clock.now - 3 * context_.options.election_timeout)
+    return false;
   // Of two replicas that ask at once with equal logs, only the one nearer to the home continues, so the votes
   // do not split.
   const Topology& topology = context_.topology;
@@ -143,17 +147,68 @@ void Election::handle_vote_request(NodeId sender, const VoteRequest& request) {
 }
 
 void Election::send_vote_reply(NodeId candidate, const VoteRequest& request, bool is_granted) {
-  context_.outbox.send_message(
-      candidate, shard_,
-      VoteReply{.requested_term = request.term,
-                .is_pre_vote = request.is_pre_vote,
-                .is_granted = is_granted,
-                .voter_term = get_term(),
-                .requester = request.process,
-                .identity = incarnation_.get_identity(),
-                .acknowledged_end = get_acknowledged_end(),
-                .ignores_bound = incarnation_.has_lost_epochs() && request.log_end < get_acknowledged_end(),
-                .history = history_.summarize_history()});
+  context_.outbox.send_message(candidate, shard_, make_vote_reply(request, is_granted));
+}
+
+VoteReply Election::make_vote_reply(const VoteRequest& request, bool is_granted) const {
+  return {.requested_term = request.term,
+          .is_pre_vote = request.is_pre_vote,
+          .is_granted = is_granted,
+          .voter_term = get_term(),
+          .requester = request.process,
+          .identity = incarnation_.get_identity(),
+          .acknowledged_end = get_acknowledged_end(),
+          .ignores_bound = incarnation_.has_lost_epochs() && request.log_end < get_acknowledged_end(),
+          .history = history_.summarize_history()};
+}
+
+void Election::send_grant(const PendingGrant& grant) {
+  if (!grant.tail) return send_vote_reply(grant.candidate, grant.request, /*is_granted=*/true);
+  SuccessorVote message{make_vote_reply(grant.request, /*is_granted=*/true)};
+  for (const Epoch& epoch : *grant.tail) message.tail.epochs.push_back({epoch.term, *epoch.payload});
+  if (!grant.tail->empty()) message.tail.first_index = grant.tail->front().index;
+  context_.outbox.send_message(grant.candidate, shard_, message);
+}
+
+// Unanimity and waivers need the veto, and votes that were cast after the election began.
+bool Election::is_listed_quorum(NodeId peer, const ReplicaIdentity& identity) const {
+  return count_votes({{peer, identity}}) == Quorum::kListed;
+}
+
+bool Election::vote_for_successor(NodeId node, const ReplicaIdentity& identity, std::vector<Epoch> tail) {
+  if (!is_listed_quorum(node, identity)) return false;
+  observe_term(get_term() + 1);
+  log_.set_vote(get_term(), {node, identity.incarnation});
+  pending_grant_ = {node,
+                    {.term = get_term(), .log_end = get_acknowledged_end(), .process = identity.process},
+                    std::move(tail)};
+  stop_pre_vote();
+  extend_timer();
+  context_.outbox.broadcast_message(SuccessorNotice{shard_, get_term(), node});
+  return true;
+}
+
+bool Election::is_open_successor_vote(const VoteReply& vote) const {
+  if (vote.requester != context_.start.process || history_.conflicts_with(vote.history)) return false;
+  if (vote.requested_term != get_term()) return vote.requested_term > get_term();
+  return role_ == Role::kCandidate || (log_.get_vote_state().voted_for == kNoNode && leader_ == kNoNode);
+}
+
+void Election::handle_successor_vote(NodeId sender, const VoteReply& vote, bool can_campaign) {
+  if (!is_open_successor_vote(vote)) {
+    if (!is_planted(PlantedBug::reuse_successor_vote)) return;
+    start_election();
+    return votes_.push_back({sender, vote.identity});
+  }
+  const bool has_voter_log =
+      log_.get_end() >= vote.acknowledged_end || is_planted(PlantedBug::ignore_voter_log);
+  if (!can_campaign || !has_voter_log || !is_listed_quorum(sender, vote.identity))
+    return observe_term(vote.requested_term);
+  if (role_ != Role::kCandidate || get_term() != vote.requested_term) {
+    ++context_.counters.elections;
+    start_election(vote.requested_term);
+  }
+  handle_vote_reply(sender, vote);
 }
 
 void Election::handle_vote_reply(NodeId sender, const VoteReply& reply) {
@@ -206,8 +261,8 @@ void Election::stop_pre_vote() {
   veto_.stop_poll();
 }
 
-void Election::start_election() {
-  log_.set_vote(get_term() + 1, incarnation_.get_voter());
+void Election::start_election(Term term) {
+  log_.set_vote(term, incarnation_.get_voter());
   role_ = Role::kCandidate;
   leader_ = kNoNode;
   pending_grant_.reset();
@@ -234,7 +289,7 @@ void Election::request_votes(bool is_pre_vote) {
 
 void Election::advance_election(bool can_campaign, Duration campaign_delay) {
   if (log_.is_vote_synced() && pending_grant_) {
-    send_vote_reply(pending_grant_->candidate, pending_grant_->request, /*is_granted=*/true);
+    send_grant(*pending_grant_);
     pending_grant_.reset();
   }
   if (log_.is_vote_synced() && role_ == Role::kCandidate && can_be_elected() &&

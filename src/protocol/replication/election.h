@@ -27,6 +27,8 @@ class Election {
   bool is_leader_expected() const { return timer_ && context_.clock.now < deadline_; }
   // False while the replica may lack an epoch that it has acknowledged.
   bool can_be_elected() const;
+  // Returns the greater of the log's end and its bound.
+  LogEnd get_acknowledged_end() const;
   // Returns the votes of the other replicas in the current term.
   const std::vector<QuorumReply>& get_peer_votes() const { return votes_; }
   NodeId get_vetoing_node() const { return veto_.get_vetoing_node(); }
@@ -40,7 +42,15 @@ class Election {
   void handle_vote_reply(NodeId sender, const VoteReply& reply);
   void handle_watermark_reply(NodeId sender, const WatermarkReply& reply);
   // Takes the next term without a pre-vote.
-  void start_election();
+  void start_election() { start_election(get_term() + 1); }
+  // Votes in the next term for `node`, which has not asked, and tells all nodes. `tail` is the end of this
+  // log that `node` lacks. Returns false, and does nothing, unless the two are a quorum of listed
+  // incarnations.
+  bool vote_for_successor(NodeId node, const ReplicaIdentity& identity, std::vector<Epoch> tail);
+  // True if `vote` is for this process, and of a term in which this replica has voted for no other.
+  bool is_open_successor_vote(const VoteReply& vote) const;
+  // Campaigns in the term of `vote`, if that is open and this log has all that the voter has acknowledged.
+  void handle_successor_vote(NodeId sender, const VoteReply& vote, bool can_campaign);
   void step_down();
 
   // Sends what waited for a sync. If `can_campaign`, it starts a pre-vote `campaign_delay` after its timeout.
@@ -60,10 +70,14 @@ class Election {
   struct PendingGrant {
     NodeId candidate = kNoNode;
     VoteRequest request;
+    // Set if the candidate has not asked.
+    std::optional<std::vector<Epoch>> tail;
   };
 
-  // Returns the greater of the log's end and its bound.
-  LogEnd get_acknowledged_end() const;
+  void start_election(Term term);
+  bool is_listed_quorum(NodeId peer, const ReplicaIdentity& identity) const;
+  VoteReply make_vote_reply(const VoteRequest& request, bool is_granted) const;
+  void send_grant(const PendingGrant& grant);
   // Counts `peer_votes` and this replica's own vote.
   Quorum count_votes(std::vector<QuorumReply> peer_votes) const;
   // Starts the election if the pre-vote has succeeded.

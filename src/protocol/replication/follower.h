@@ -38,6 +38,8 @@ class Follower {
     return !context_.is_stopping && !is_storing_chunk_ && replica_.can_lead() &&
            replica_.election.can_be_elected() && replica_.has_link_to_peer();
   }
+  // True if the replica can take over without a backlog, at the latest once it is admitted.
+  bool accepts_leadership() const;
 
  private:
   // Missed overwrites can leave so much garbage that neither a compaction nor a snapshot fits any more. So a
@@ -54,7 +56,6 @@ class Follower {
   EarlySnapshot get_early_snapshot() const;
   bool lacks_catch_up_space() const;
   bool is_congested() const;
-  bool accepts_leadership() const;
   void request_chunk();
   EpochIndex get_synced_index() const { return std::min(match_index_, replica_.log.get_synced_index()); }
 

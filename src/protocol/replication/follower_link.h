@@ -25,6 +25,7 @@ class FollowerLink {
   void on_heartbeat();
 
   NodeId get_node() const { return node_; }
+  const ReplicaIdentity& get_identity() const { return status_.identity; }
   EpochIndex get_match_index() const { return match_index_; }
   Time get_last_contact() const { return last_contact_; }
   bool has_recent_contact() const {

@@ -1,10 +1,17 @@
 #include "protocol/replication/handover.h"
 
+#include "protocol/replication/successor_choice.h"
+
 namespace tideline {
 namespace {
 
 // A home replica must keep up this long before it gets the leadership back.
 constexpr Duration kMinHealthyDuration = std::chrono::seconds(1);
+// It waits at most this long for the other replicas of its node, whose rebuild may take hours.
+constexpr Duration kMaxCatchUpWait = std::chrono::seconds(10);
+// The shards of a node return one at a time, at this interval or within this duration.
+constexpr Duration kReturnInterval = std::chrono::milliseconds(400);
+constexpr Duration kMaxReturnDuration = std::chrono::seconds(8);
 // The time for the other leaders to process an announcement, besides its round trip.
 constexpr Duration kAnnouncementSlack = std::chrono::milliseconds(40);
 // A handover waits this long, besides its round trips, for the attempts that it would otherwise abort.
@@ -34,10 +41,44 @@ void Handover::handle_acknowledgement(const HandoverAcknowledgement& acknowledge
 
 void Handover::on_heartbeat() {
   if (is_active()) return;
+  plan_return();
   if (FollowerLink* target = choose_target()) start_handover(*target, /*pins_target=*/false);
 }
 
+void Handover::plan_return() {
+  const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
+  const auto link = std::ranges::find(links_, home, &FollowerLink::get_node);
+  if (link == links_.end() || link->get_healthy_duration() < kMinHealthyDuration ||
+      !link->is_handover_eligible() || context_.peer_health.is_on_probation(home))
+    return return_time_.reset();
+  const bool awaits_node =
+      context_.peer_health.is_catching_up(home) && link->get_healthy_duration() < kMaxCatchUpWait;
+  if (!return_time_ && !awaits_node) return_time_ = context_.clock.now + compute_return_delay();
+}
+
+Duration Handover::compute_return_delay() const {
+  const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
+  int earlier_count = 0;
+  int absent_count = 1;
+  for (ShardId shard = 0; shard < context_.topology.shards.size(); ++shard) {
+    if (shard == replica_.shard || context_.topology.shards[shard].replicas[0] != home ||
+        context_.cluster_view.get_leader(shard).node == home)
+      continue;
+    ++absent_count;
+    if (shard < replica_.shard) ++earlier_count;
+  }
+  return earlier_count * std::min(kReturnInterval, kMaxReturnDuration / absent_count);
+}
+
 FollowerLink* Handover::choose_target() const {
+  if (context_.is_stopping) {
+    const NodeId successor =
+        choose_successor(context_.topology, context_.cluster_view, replica_.shard, context_.node);
+    const auto link = std::ranges::find(links_, successor, &FollowerLink::get_node);
+    if (link != links_.end() && link->is_handover_eligible() &&
+        !context_.peer_health.is_on_probation(successor))
+      return &*link;
+  }
   const Impairment impairment = replica_.health.get_impairment();
   // An operator's choice holds as long as the leader is merely slow.
   const bool is_slow = impairment == Impairment::kWorkerLate || impairment == Impairment::kSlowLinks;
@@ -45,7 +86,7 @@ FollowerLink* Handover::choose_target() const {
   const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
   const Duration delay = context_.heartbeat_delay.get_average();
   for (FollowerLink& link : links_) {
-    if (!link.is_handover_eligible()) continue;
+    if (!link.is_handover_eligible() || context_.peer_health.is_on_probation(link.get_node())) continue;
     // A fault that all copies share shows in the follower's status only a round trip later.
     const bool is_status_current =
         replica_.health.get_impaired_duration(context_.clock.now) >=
@@ -53,7 +94,7 @@ FollowerLink* Handover::choose_target() const {
     const bool is_follower_also_delayed = impairment == Impairment::kWorkerLate &&
                                           !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
     const bool returns_home =
-        link.get_node() == home && !is_pinned_ && link.get_healthy_duration() >= kMinHealthyDuration &&
+        link.get_node() == home && !is_pinned_ && context_.clock.now >= return_time_.value_or(Time::max()) &&
         !HeartbeatDelay::is_much_slower(link.get_heartbeat_delay(), delay, HeartbeatDelay::kSlowDelay / 4);
     if (returns_home || context_.is_stopping ||
         (must_leave && is_status_current && !is_follower_also_delayed))
@@ -78,7 +119,7 @@ void Handover::start_handover(FollowerLink& target, bool pins_target) {
 bool Handover::has_all_acknowledgements() {
   for (; first_awaited_shard_ < acknowledgements_.size(); ++first_awaited_shard_) {
     const auto shard = static_cast<ShardId>(first_awaited_shard_);
-    if (!acknowledgements_[shard] && context_.cluster_view.is_available(shard, context_.clock.now))
+    if (!acknowledgements_[shard] && context_.cluster_view.has_leader(shard, context_.clock.now))
       return false;
   }
   return true;
@@ -102,6 +143,8 @@ void Handover::transfer_leadership() {
                                         pins_target_, context_.start.process},
                                Lane::kReplication);
   replica_.election.step_down();
+  // If this is refused, the target's request gets the vote a round trip later.
+  replica_.election.vote_for_successor(target_->get_node(), target_->get_identity(), {});
 }
 
 }  // namespace tideline

@@ -27,11 +27,15 @@ class Handover {
   // handover if its target fails or stays behind. `is_leader_idle` is true if no attempt needs this term any
   // more.
   bool advance_handover(bool is_leader_idle);
-  // The replica steps down.
+  // The replica steps down, and votes for the target.
   void transfer_leadership();
 
  private:
   void start_handover(FollowerLink& target, bool pins_target);
+  // Sets return_time_ once the home is ready, and clears it whenever it is not.
+  void plan_return();
+  // Returns how long this shard waits for the other shards of its home.
+  Duration compute_return_delay() const;
   FollowerLink* choose_target() const;
   bool has_all_acknowledgements();
 
@@ -39,6 +43,7 @@ class Handover {
   const ReplicationContext& context_;
   std::deque<FollowerLink>& links_;
   bool is_pinned_;
+  std::optional<Time> return_time_;
 
   // The rest describes the active handover.
   FollowerLink* target_ = nullptr;

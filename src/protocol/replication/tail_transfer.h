@@ -17,6 +17,8 @@ class TailTransfer {
   // The candidate's side.
   void on_heartbeat();
   void handle_reply(NodeId sender, const TailReply& reply);
+  // Returns false if the epochs do not continue the log, or would not give it a greater end.
+  bool append_epochs(const TailReply& reply);
 
   // The side of the replica that has lost its store or older epochs.
   void handle_request(NodeId sender, const TailRequest& request);
@@ -25,8 +27,6 @@ class TailTransfer {
  private:
   bool is_candidate() const { return replica_.election.is_pre_voting() && follower_.can_campaign(); }
   void send_request(NodeId peer);
-  // Returns false if the epochs do not continue the log, or would not give it a greater end.
-  bool append_epochs(const TailReply& reply);
 
   ReplicaState& replica_;
   const ReplicationContext& context_;

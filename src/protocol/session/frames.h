@@ -10,6 +10,8 @@ enum class FrameKind : uint8_t {
   kHello,
   kHelloReply,
   kData,
+  // It has no body. See FailureDetector.
+  kBeacon,
   // It has no body. The answer is a kTopology.
   kTopologyRequest,
   // The body is the sender's encoded Topology.

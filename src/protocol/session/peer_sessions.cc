@@ -18,15 +18,20 @@ PeerSessions::PeerSessions(const SessionConfig& config, SessionHost& host, Time 
       next_topology_request_(now),
       channels_(topology_.nodes.size()),
       link_monitor_(topology_, config.node),
-      clock_guard_(topology_, config.node) {}
+      failure_detector_(config.node, config.failure_timeout, now),
+      clock_guard_(topology_, config.node) {
+  failure_detector_.set_topology(topology_);
+}
 
 void PeerSessions::set_topology(const Topology& topology) {
   topology_ = topology;
   channels_.resize(topology_.nodes.size());
   link_monitor_.update_nodes();
+  failure_detector_.set_topology(topology_);
 }
 
 std::string PeerSessions::make_frame_header(NodeId receiver, Lane lane) {
+  failure_detector_.record_send(receiver);
   return encode(FrameKind::kData, config_.process, channels_[receiver].make_header(lane));
 }
 
@@ -35,6 +40,7 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
   FrameKind kind{};
   ProcessId process = 0;
   if (!topology_.has_node(sender) || sender == config_.node || !decoder.read(kind, process)) return {};
+  record_arrival(sender, now);
   channels_[sender].record_frame(process, now);
   if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
     answer_hello(sender, process, hello, now);
@@ -53,12 +59,22 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
 
 Time PeerSessions::run_timers(Time now) {
   start_workers_if_due(now);
-  if (now < next_hello_) return next_hello_;
-  send_hellos(now);
-  if (is_running_) publish_links(now);
-  // Ticks at multiples of the interval coincide with the workers' heartbeats, which saves wakeups.
-  next_hello_ = now + kHelloInterval - now.time_since_epoch() % kHelloInterval;
-  return next_hello_;
+  const bool has_liveness_changed = failure_detector_.update_liveness(now);
+  const bool is_hello_due = now >= next_hello_;
+  if (is_hello_due) {
+    send_hellos(now);
+    // Ticks at multiples of the interval coincide with the workers' heartbeats, which saves wakeups.
+    next_hello_ = now + kHelloInterval - now.time_since_epoch() % kHelloInterval;
+  }
+  for (const NodeId peer : failure_detector_.take_beacon_receivers(now)) {
+    if (!is_hello_due) host_.send_frame(peer, encode(FrameKind::kBeacon, config_.process));
+  }
+  if (is_running_ && (is_hello_due || has_liveness_changed)) publish_links(now);
+  return std::min(next_hello_, failure_detector_.get_next_update());
+}
+
+void PeerSessions::record_arrival(NodeId sender, Time now) {
+  if (sender < channels_.size()) failure_detector_.record_arrival(sender, now);
 }
 
 void PeerSessions::answer_hello(NodeId sender, ProcessId process, const Hello& hello, Time now) {
@@ -101,8 +117,9 @@ void PeerSessions::send_hellos(Time now) {
 }
 
 void PeerSessions::publish_links(Time now) {
-  host_.update_links(link_monitor_.update_links(now),
-                     clock_guard_.update_estimate(now, host_.get_wall_clock()));
+  std::vector<LinkState> links = link_monitor_.update_links(now);
+  for (NodeId node = 0; node < links.size(); ++node) failure_detector_.describe_link(node, links[node]);
+  host_.update_links(links, clock_guard_.update_estimate(now, host_.get_wall_clock()));
 }
 
 }  // namespace tideline

@@ -1,6 +1,6 @@
 // The protocol state of a node as a whole, between the network and the workers. It exchanges hellos with all
-// other nodes, and passes what they show to its PeerChannels, its LinkMonitor and its ClockGuard. It
-// also fetches the topology from a node that has a later one.
+// other nodes, and passes what they show to its PeerChannels, its LinkMonitor, its FailureDetector and its
+// ClockGuard. It also fetches the topology from a node that has a later one.
 //
 // It does no I/O and reads no clock. One thread at a time may call it.
 #pragma once
@@ -11,8 +11,10 @@
 #include <vector>
 
 #include "protocol/session/clock_guard.h"
+#include "protocol/session/failure_detector.h"
 #include "protocol/session/link_monitor.h"
 #include "protocol/session/peer_channel.h"
+#include "protocol/timeouts.h"
 
 namespace tideline {
 
@@ -40,6 +42,7 @@ struct SessionConfig {
   NodeId node = 0;
   ProcessId process = 0;
   Duration max_start_delay = std::chrono::seconds(1);
+  Duration failure_timeout = Timeouts({}).node_failure;
 };
 
 class PeerSessions {
@@ -53,6 +56,8 @@ class PeerSessions {
   std::string make_frame_header(NodeId receiver, Lane lane);
   // Returns the part of `frame` that is a packet for the workers, or an empty view.
   std::string_view receive_frame(NodeId sender, std::string_view frame, Time now);
+  // A datagram of `sender` has arrived, which need not complete a frame.
+  void record_arrival(NodeId sender, Time now);
   // Returns the time of the next call.
   Time run_timers(Time now);
 
@@ -73,6 +78,7 @@ class PeerSessions {
   // Indexed by NodeId.
   std::vector<PeerChannel> channels_;
   LinkMonitor link_monitor_;
+  FailureDetector failure_detector_;
   ClockGuard clock_guard_;
 };
 

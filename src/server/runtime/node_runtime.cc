@@ -154,7 +154,8 @@ absl::Status NodeRuntime::start_node() {
   PeerListener& listener = *this;
   exchange_ = std::make_unique<PeerExchange>(listener, options_.limits);
   const SessionConfig session_config{&topology_, options_.node, start_.process,
-                                     options_.limits.max_start_delay};
+                                     options_.limits.max_start_delay,
+                                     Timeouts(config_.protocol).node_failure};
   TransportOptions transport_options = make_transport_options(config_, topology_, options_);
   transport_options.get_next_poll_time = [this](Time now) { return tick_clock_.get_next_input_time(now); };
   return exchange_->start_exchange(session_config, std::move(transport_options));

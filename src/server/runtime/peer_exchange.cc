@@ -26,6 +26,7 @@ absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
   SessionHost& host = *this;
   sessions_ = std::make_unique<PeerSessions>(session_config, host, read_monotonic_clock());
   scheduler_.emplace(*session_config.topology, session_config.node, limits_.frame_spacing);
+  transport_options.on_datagram = [this](NodeId sender) { heard_peers_.insert(sender); };
   const std::lock_guard lock(inputs_mutex_);
   auto transport = Transport::create_transport(
       std::move(transport_options), [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); },
@@ -112,6 +113,8 @@ Time PeerExchange::run_sessions(std::vector<OutgoingFrame>& frames) {
   if (is_receiving_) {
     // Read under the lock, so that PeerSessions never sees time go backwards.
     const Time now = read_monotonic_clock();
+    for (const NodeId peer : heard_peers_) sessions_->record_arrival(peer, now);
+    heard_peers_.clear();
     deadline = sessions_->run_timers(now);
   }
   for (OutgoingFrame& packet : packets_) {

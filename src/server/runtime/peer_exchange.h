@@ -2,6 +2,7 @@
 // collects the packets of all workers in the frames of a FrameScheduler.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/status/status.h>
 
 #include <memory>
@@ -75,6 +76,8 @@ class PeerExchange final : private SessionHost {
   // Used only by the transport's callbacks, which run one at a time.
   std::optional<FrameScheduler> scheduler_;
   std::vector<OutgoingFrame> packets_;
+  // The senders of the datagrams since the last run_sessions.
+  absl::flat_hash_set<NodeId> heard_peers_;
 
   // Guards the next two members, and changes of transport_.
   std::mutex inputs_mutex_;

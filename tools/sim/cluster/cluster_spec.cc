@@ -51,6 +51,8 @@ ClusterSpec make_cluster_spec(int site_count, int nodes_per_site, int shard_coun
     }
     topology.routes.push_back({get_shard_prefix(shard), {shard}});
   }
+  // Random runs crash a node many times, and then wait until its shards are back.
+  spec.options.leader_probation = std::chrono::milliseconds(100);
   spec.worker_counts.assign(topology.nodes.size(), 1);
   return spec;
 }

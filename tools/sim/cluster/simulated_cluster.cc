@@ -8,10 +8,14 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSpec spec)
     : spec_(std::move(spec)),
       monitor_(spec_.topology),
       stamps_(spec_.topology),
-      network_(environment, spec_.round_trips, spec_.max_jitter,
-               [this](NodeId sender, NodeId receiver, std::string frame) {
-                 get_node(receiver).receive_frame(sender, std::move(frame));
-               }),
+      network_(
+          environment, spec_.round_trips, spec_.max_jitter,
+          [this](NodeId sender, NodeId receiver, std::string frame) {
+            get_node(receiver).receive_frame(sender, std::move(frame));
+          },
+          [this](NodeId sender, NodeId receiver) {
+            if (SimulatedProcess* process = get_node(receiver).get_process()) process->record_arrival(sender);
+          }),
       sends_(environment, monitor_),
       context_{environment, spec_, monitor_, stamps_, network_, sends_, {}} {
   for (NodeId node = 0; node < spec_.topology.nodes.size(); ++node) {

@@ -19,7 +19,11 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
       topology_(disk.topology.value_or(cluster.spec.get_first_topology())),
       worker_indexes_(topology_.assign_workers(node, cluster.spec.worker_counts[node])),
       memory_(std::make_shared<NodeMemory>(cluster.spec.options.memory_limits, cluster.spec.topology)),
-      sessions_({&topology_, node, start_.process}, *this, clock.get_time()) {
+      sessions_({.topology = &topology_,
+                 .node = node,
+                 .process = start_.process,
+                 .failure_timeout = Timeouts(cluster.spec.options).node_failure},
+                *this, clock.get_time()) {
   session_alarm_.request_after(Duration(0));
 }
 
@@ -61,6 +65,10 @@ void SimulatedProcess::receive_frame(NodeId sender, std::string frame) {
   cluster_.environment.scheduler.schedule_task(
       storage_.read_tasks, Duration(0),
       [this, sender, frame = std::move(frame)] { process_frame(sender, frame); });
+}
+
+void SimulatedProcess::record_arrival(NodeId sender) {
+  if (!is_paused_) sessions_.record_arrival(sender, clock_.get_time());
 }
 
 void SimulatedProcess::post_input(ShardId shard, SimulatedWorker::Input input) {

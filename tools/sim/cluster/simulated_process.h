@@ -29,6 +29,8 @@ class SimulatedProcess final : private SessionHost {
   void persist_some_unsynced_writes();
 
   void receive_frame(NodeId sender, std::string frame);
+  // See SimulatedNetwork::ArrivalHandler.
+  void record_arrival(NodeId sender);
   // Posts `input` to the worker that is assigned to `shard`. This and the next require started workers.
   void post_input(ShardId shard, SimulatedWorker::Input input);
   SimulatedWorker& get_worker(ShardId shard) { return workers_.at(worker_indexes_[shard]); }

@@ -22,11 +22,12 @@ bool is_affected(const LinkFault& fault, NodeId sender, NodeId receiver, Lane la
 }  // namespace
 
 SimulatedNetwork::SimulatedNetwork(Environment& environment, std::vector<std::vector<Duration>> round_trips,
-                                   Duration max_jitter, Receiver receiver)
+                                   Duration max_jitter, Receiver receiver, ArrivalHandler on_arrival)
     : environment_(environment),
       round_trips_(std::move(round_trips)),
       max_jitter_(max_jitter),
       receiver_(std::move(receiver)),
+      on_arrival_(std::move(on_arrival)),
       lanes_(round_trips_.size() * round_trips_.size()) {}
 
 void SimulatedNetwork::send_frame(NodeId sender, NodeId receiver, Lane lane, std::string frame) {
@@ -54,6 +55,10 @@ void SimulatedNetwork::send_frame(NodeId sender, NodeId receiver, Lane lane, std
       duplicate_delay = random.draw_duration(fault.max_reordering_delay);
   }
   state.transmission_end = std::max(state.transmission_end, environment_.get_time()) + transmission_time;
+  if (state.last_arrival > state.transmission_end + latency + max_jitter_) {
+    environment_.scheduler.schedule_task(state.transmission_end + latency - environment_.get_time(),
+                                         [this, sender, receiver] { on_arrival_(sender, receiver); });
+  }
   state.last_arrival = std::max(state.last_arrival, state.transmission_end + latency);
   if (duplicate_delay) schedule_arrival(sender, receiver, state.last_arrival + *duplicate_delay, frame);
   schedule_arrival(sender, receiver, state.last_arrival + reordering_delay, std::move(frame));

@@ -44,9 +44,12 @@ class SimulatedNetwork {
  public:
   using Receiver = std::function<void(NodeId sender, NodeId receiver, std::string frame)>;
 
+  // Called when a datagram arrives whose frame waits for an earlier one of its lane.
+  using ArrivalHandler = std::function<void(NodeId sender, NodeId receiver)>;
+
   // `round_trips` is indexed by two NodeIds.
   SimulatedNetwork(Environment& environment, std::vector<std::vector<Duration>> round_trips,
-                   Duration max_jitter, Receiver receiver);
+                   Duration max_jitter, Receiver receiver, ArrivalHandler on_arrival);
 
   void send_frame(NodeId sender, NodeId receiver, Lane lane, std::string frame);
 
@@ -69,6 +72,7 @@ class SimulatedNetwork {
   std::vector<std::vector<Duration>> round_trips_;
   Duration max_jitter_;
   Receiver receiver_;
+  ArrivalHandler on_arrival_;
   std::vector<std::array<LaneState, kLaneCount>> lanes_;
   std::map<LinkFaultId, LinkFault> faults_;
   LinkFaultId next_fault_id_ = 1;

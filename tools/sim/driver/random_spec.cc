@@ -33,7 +33,7 @@ FairQueueLimits draw_queue_limits(Random& random) {
 }
 
 ProtocolOptions draw_options(Random& random) {
-  ProtocolOptions options;
+  ProtocolOptions options{.leader_probation = 100ms};
   SchedulingRules& rules = options.scheduling;
   for (bool* rule : {&rules.nearest_origin, &rules.hot_decider, &rules.drain, &rules.early_provisional,
                      &rules.durable_votes, &rules.lag_isolation}) {

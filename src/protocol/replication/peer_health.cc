@@ -1,0 +1,53 @@
+#include "protocol/replication/peer_health.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+constexpr Duration kFailureHalfLife = std::chrono::hours(1);
+constexpr int kMaxProbationExponent = 6;
+
+}  // namespace
+
+bool PeerHealth::is_cut_off() const {
+  for (NodeId node = 0; node < topology_.nodes.size(); ++node) {
+    if (topology_.nodes[node].site != topology_.nodes[node_].site && cluster_view_.is_connected(node))
+      return false;
+  }
+  return true;
+}
+
+void PeerHealth::update_nodes() {
+  peers_.resize(topology_.nodes.size());
+  std::vector<bool> is_leading(peers_.size());
+  for (ShardId shard = 0; shard < topology_.shards.size(); ++shard) {
+    if (const NodeId leader = cluster_view_.get_leader(shard).node; leader != kNoNode)
+      is_leading[leader] = true;
+  }
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    Peer& peer = peers_[node];
+    if (peer.failure_count > 0 && now_ >= peer.decay_time) {
+      peer.failure_count /= 2;
+      peer.decay_time = now_ + kFailureHalfLife;
+    }
+    if (cluster_view_.is_reachable(node)) {
+      if (cluster_view_.get_link(node).liveness == Liveness::kAlive) peer.was_leading = is_leading[node];
+      continue;
+    }
+    if (std::exchange(peer.was_leading, false) && !is_cut_off() && peer.failure_count++ == 0)
+      peer.decay_time = now_ + kFailureHalfLife;
+    // Each absence restarts the probation, so that it ends only after an uninterrupted run.
+    if (peer.failure_count >= 2) {
+      peer.probation_end =
+          now_ + options_.leader_probation * (1 << std::min(peer.failure_count - 2, kMaxProbationExponent));
+    }
+  }
+}
+
+void PeerHealth::record_report(NodeId sender, const ReadinessReport& report) {
+  if (sender < peers_.size() && !std::ranges::all_of(report.replicas, &ReplicaReadiness::is_ready))
+    peers_[sender].catch_up_end = now_ + 2 * options_.heartbeat_interval;
+}
+
+}  // namespace tideline
