@@ -30,7 +30,7 @@ struct LogEnd {
   TIDELINE_FIELDS(term, index)
 };
 
-// The election state of one replica.
+// The election state of one node in one shard, of which it need not have a copy.
 struct VoteState {
   Term term = 0;
   NodeId voted_for = kNoNode;
@@ -43,6 +43,15 @@ struct VoteState {
   // The storage sets it when it begins a new incarnation, whose admission clears it.
   DataLoss data_loss = DataLoss::kNone;
 
+  bool operator==(const VoteState&) const = default;
+  bool can_vote_for(NodeId node, Incarnation incarnation) const {
+    return voted_for == kNoNode || (voted_for == node && voted_incarnation == incarnation);
+  }
+  void set_vote(Term new_term, NodeId node, Incarnation incarnation) {
+    term = new_term;
+    voted_for = node;
+    voted_incarnation = incarnation;
+  }
   bool is_damaged() const { return data_loss == DataLoss::kLogLost; }
 
   TIDELINE_FIELDS(term, voted_for, voted_incarnation, min_log_end, admitted_incarnation, data_loss)
@@ -79,6 +88,8 @@ class Log {
   // epoch.index may be past the shard's last epoch + 1; then it replaces all of them.
   virtual void append_epoch(ShardId shard, const Epoch& epoch) = 0;
   virtual void append_vote_state(ShardId shard, const VoteState& vote_state) = 0;
+  // Returns what the log held when the node started. `shard` need not have a copy on this node.
+  virtual VoteState get_recovered_vote_state(ShardId shard) const = 0;
   // Starts to write the open batch, which is not empty. A crash keeps all of a batch or none of it.
   virtual LogSequence submit_batch() = 0;
   virtual LogSequence get_synced_sequence() const = 0;

@@ -48,6 +48,8 @@ struct ProtocolOptions {
   // A node that has failed twice while it led gets no shard until it has run for this long. Each further
   // failure doubles that, up to 64 times.
   Duration leader_probation = std::chrono::seconds(30);
+  // An arbiter gets the vote of a copy that has been unreachable for this long.
+  Duration arbiter_delay = std::chrono::seconds(5);
   // A piece that waits longer for locks is aborted.
   Duration lock_timeout = std::chrono::seconds(5);
   // A gateway answers kUnknown after this long.

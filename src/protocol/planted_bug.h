@@ -70,6 +70,9 @@ namespace tideline {
   Y(reuse_successor_vote)       /* A successor counts a vote of a term in which it voted for another. */  \
   Y(count_own_stall)            /* A node counts the time in which it did not run as silence. */          \
   Y(vote_after_own_outage)      /* A follower counts time in which it heard neither peer as silence. */   \
+  Y(arbiter_ignores_bound)      /* An arbiter votes for a log that ends before its bound. */              \
+  Y(arbiter_replies_before_sync) /* An arbiter reports a vote or a bound that is not synced. */           \
+  Y(keep_common_end)            /* The common end stays when another node becomes a voter. */             \
   Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
 
 // clang-format on

@@ -75,6 +75,8 @@ void Replica::route_message(NodeId sender, const BoundRequest& request) {
 }
 
 void Replica::route_message(NodeId sender, const BoundReply& reply) {
+  if (reply.requester == state_.context.start.process) state_.election.observe_term(reply.term);
+  synchronize_role();
   if (leader_ != nullptr && reply.term == leader_->get_term()) leader_->handle_bound_reply(sender, reply);
 }
 

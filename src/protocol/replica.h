@@ -31,7 +31,8 @@ class Replica {
   bool receive_message(NodeId sender, const Message& message, std::string_view fields) {
     if constexpr (Message::kSchema.route != Route::kLeader) {
       constexpr bool kIsFromAnyNode =
-          std::is_same_v<Message, CutRequest> || std::is_same_v<Message, WatermarkReply>;
+          std::is_same_v<Message, CutRequest> || std::is_same_v<Message, WatermarkReply> ||
+          std::is_same_v<Message, VoteReply> || std::is_same_v<Message, BoundReply>;
       if (!kIsFromAnyNode && std::ranges::count(state_.peers, sender) == 0) return false;
       route_message(sender, message);
       synchronize_role();

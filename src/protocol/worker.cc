@@ -4,6 +4,7 @@
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
 #include "protocol/replica.h"
+#include "protocol/replication/arbiters.h"
 #include "protocol/restart/restart_readiness.h"
 #include "protocol/snapshot/read_server.h"
 #include "protocol/snapshot/snapshot_gateway.h"
@@ -177,6 +178,12 @@ class Worker::State {
         if constexpr (requires { message.piece; })
           piece_throttle.record_piece(envelope.target, message.piece.refused_share);
         Replica* replica = replicas_by_shard_[envelope.target];
+        if constexpr (std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, BoundRequest>) {
+          if (replica == nullptr && is_replica(envelope.target, sender)) {
+            arbiters_.handle_request(envelope.target, sender, message);
+            return true;
+          }
+        }
         return replica != nullptr && names_valid_shards(message) &&
                replica->receive_message(sender, message, fields);
       }
@@ -346,6 +353,7 @@ class Worker::State {
   void poll_log() {
     const LogSequence sequence = log_.get_synced_sequence();
     for (const auto& replica : replicas) replica->on_log_synced(sequence);
+    arbiters_.on_log_synced(sequence);
     for (const LogRead& read : log_.take_completed_reads()) replicas_by_shard_[read.shard]->on_log_read(read);
   }
 
@@ -422,11 +430,13 @@ class Worker::State {
   }
 
   void submit_log_batch() {
-    if (std::none_of(replicas.begin(), replicas.end(),
+    if (!arbiters_.has_unsubmitted_writes() &&
+        std::none_of(replicas.begin(), replicas.end(),
                      [](const auto& replica) { return replica->get_log().has_unsubmitted_writes(); })) {
       return;
     }
     const LogSequence sequence = log_.submit_batch();
+    arbiters_.on_batch_submitted(sequence);
     for (const auto& replica : replicas) replica->get_log().on_batch_submitted(sequence, services.clock.now);
   }
 
@@ -436,6 +446,7 @@ class Worker::State {
   // Null for the shards of other workers.
   std::vector<Replica*> replicas_by_shard_;
   SubmitQueue submit_queue_;
+  Arbiters arbiters_{services.replication};
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;

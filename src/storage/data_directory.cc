@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
@@ -99,7 +100,10 @@ void DataDirectory::declare_loss() {
   remove_path(get_segment_path(get_log_directory(), 1));
   create_directory(file_system_, get_log_directory());
   mark_log_used();
-  create_log(file_system_, get_log_directory(), owner_, /*damaged_shards=*/shards_);
+  // The node may have been the arbiter of the other shards.
+  std::vector<ShardId> damaged_shards(topology_.shards.size());
+  std::iota(damaged_shards.begin(), damaged_shards.end(), ShardId{0});
+  create_log(file_system_, get_log_directory(), owner_, damaged_shards);
 }
 
 void DataDirectory::check_loss(const std::optional<Path>& missing_directory) const {

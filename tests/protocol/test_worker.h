@@ -95,6 +95,7 @@ class TestWorker final : private WorkerHost, private Log {
   WorkerServices services;
   size_t log_read_count = 0;
   std::string exit_reason;
+  VoteState recovered_vote_state;
 
  private:
   void receive_packets();
@@ -110,6 +111,7 @@ class TestWorker final : private WorkerHost, private Log {
 
   void append_epoch(ShardId /*shard*/, const Epoch& /*epoch*/) override {}
   void append_vote_state(ShardId /*shard*/, const VoteState& /*vote_state*/) override {}
+  VoteState get_recovered_vote_state(ShardId /*shard*/) const override { return recovered_vote_state; }
   LogSequence submit_batch() override { return 0; }
   LogSequence get_synced_sequence() const override { return 0; }
   Duration get_sync_latency() const override { return {}; }

@@ -79,7 +79,9 @@ struct BoundRequest {
   Term term = 0;
   EpochIndex index = 0;
   ProcessId process = 0;
-  TIDELINE_FIELDS(term, index, process)
+  // For an arbiter: the incarnation to which a durable membership has given its slot.
+  Incarnation admitted_incarnation = kInitialIncarnation;
+  TIDELINE_FIELDS(term, index, process, admitted_incarnation)
 };
 
 // The sender was in `term`, and has synced a bound of at least `index` in that term.

@@ -9,6 +9,17 @@ Membership Membership::make_initial(const std::array<NodeId, kVoterCount>& nodes
   return {.copies = {nodes.begin(), nodes.end()}, .voters = voters, .old_voters = voters};
 }
 
+std::vector<NodeId> Membership::list_arbiters() const {
+  std::vector<NodeId> arbiters;
+  for (const VoterList* list : {&voters, &old_voters}) {
+    for (const Voter& voter : *list) {
+      if (!has_copy(voter.node) && std::ranges::count(arbiters, voter.node) == 0)
+        arbiters.push_back(voter.node);
+    }
+  }
+  return arbiters;
+}
+
 std::optional<VoterSlot> Membership::find_stable_slot(const Voter& voter) const {
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
     if (voters[slot] == voter && (old_voters[slot] == voter || is_planted(PlantedBug::publish_from_new_list)))
@@ -26,6 +37,10 @@ std::optional<Membership> Membership::plan_change(const VoterList& desired_voter
   if (!is_joint() && voters == desired_voters) return std::nullopt;
   Membership next = *this;
   if (!is_joint()) next.voters = desired_voters;
+  for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
+    if (has_copy(voters[slot].node) && !has_copy(next.voters[slot].node)) next.displaced_voter = voters[slot];
+  }
+  if (next.list_arbiters().empty()) next.displaced_voter = {};
   if (is_joint() || is_planted(PlantedBug::skip_joint_membership)) next.old_voters = next.voters;
   return next;
 }

@@ -2,6 +2,7 @@
 // headers, and it applies as soon as it is appended.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -34,6 +35,9 @@ struct Membership {
   bool is_absent() const { return copies.empty(); }
   // A joint membership needs a quorum of each list.
   bool is_joint() const { return old_voters != voters; }
+  bool has_copy(NodeId node) const { return std::ranges::count(copies, node) > 0; }
+  // Returns the nodes without a copy in either list.
+  std::vector<NodeId> list_arbiters() const;
   // Returns the slot that `voter` holds in both lists.
   std::optional<VoterSlot> find_stable_slot(const Voter& voter) const;
   // Returns the slot under which `voter` may publish. Any two publishers are a quorum, and store the epoch.
@@ -42,18 +46,23 @@ struct Membership {
   // may log it once its term's watermark has reached this membership.
   std::optional<Membership> plan_change(const VoterList& desired_voters) const;
 
-  // The nodes that receive epochs. The first is the preferred leader.
+  // The nodes that receive epochs. The first is the preferred leader. Each has the slot of its index, unless
+  // an arbiter holds that.
   std::vector<NodeId> copies;
   VoterList voters;
   VoterList old_voters;
   // The leader that has logged this membership. Each term's first epoch has one.
   Voter leader;
+  // While `voters` has an arbiter: the last incarnation of the copy whose slot it holds.
+  Voter displaced_voter;
 
   void visit_fields(auto& visit) {
     visit(copies);
     if (is_absent()) return;
     for (size_t slot = 0; slot < kVoterCount; ++slot) visit(voters[slot], old_voters[slot]);
     visit(leader);
+    if (!std::ranges::all_of(voters, [&](const Voter& voter) { return has_copy(voter.node); }))
+      visit(displaced_voter);
   }
 };
 

@@ -285,6 +285,9 @@ void Election::request_votes(bool is_pre_vote) {
   for (const NodeId node : context_.topology.shards[shard_].replicas) {
     if (node != context_.node) context_.outbox.send_message(node, shard_, request);
   }
+  for (const NodeId node : request.membership.list_arbiters()) {
+    if (node < context_.topology.nodes.size()) context_.outbox.send_message(node, shard_, request);
+  }
 }
 
 void Election::advance_election(bool can_campaign, Duration campaign_delay) {

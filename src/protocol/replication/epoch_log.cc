@@ -166,9 +166,7 @@ void EpochLog::restart_from_snapshot(TermHistory terms) {
 
 void EpochLog::set_vote_state(const VoteState& vote_state) {
   // A term never decreases, and has at most one vote. A bound never decreases.
-  const bool keeps_vote =
-      vote_state_.voted_for == kNoNode || (vote_state.voted_for == vote_state_.voted_for &&
-                                           vote_state.voted_incarnation == vote_state_.voted_incarnation);
+  const bool keeps_vote = vote_state_.can_vote_for(vote_state.voted_for, vote_state.voted_incarnation);
   TIDELINE_CHECK(vote_state.term > vote_state_.term || (vote_state.term == vote_state_.term && keeps_vote));
   TIDELINE_CHECK(vote_state.min_log_end >= vote_state_.min_log_end);
   vote_state_ = vote_state;
@@ -179,9 +177,7 @@ void EpochLog::set_vote_state(const VoteState& vote_state) {
 
 void EpochLog::set_vote(Term term, const Voter& candidate) {
   VoteState vote_state = vote_state_;
-  vote_state.term = term;
-  vote_state.voted_for = candidate.node;
-  vote_state.voted_incarnation = candidate.incarnation;
+  vote_state.set_vote(term, candidate.node, candidate.incarnation);
   set_vote_state(vote_state);
 }
 

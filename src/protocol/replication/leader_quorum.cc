@@ -1,5 +1,7 @@
 #include "protocol/replication/leader_quorum.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 
 namespace tideline {
@@ -56,24 +58,37 @@ bool LeaderQuorum::advance_quorum() {
 }
 
 std::optional<Membership> LeaderQuorum::plan_change() const {
-  const EpochIndex previous_change =
-      std::max(first_index_, replica_.log.get_memberships().get_latest_index());
-  if (get_watermark() < previous_change && !is_planted(PlantedBug::overlap_membership_changes))
+  if (get_watermark() < get_last_change_index() && !is_planted(PlantedBug::overlap_membership_changes))
     return std::nullopt;
   VoterList desired_voters = get_membership().voters;
-  for (Voter& voter : desired_voters) {
+  for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
+    const NodeId node = placement_.get_desired_node(slot, desired_voters[slot]);
     for (const VoterProgress& entry : progress_) {
-      if (entry.reply.node == voter.node) voter.incarnation = entry.reply.identity.incarnation;
+      if (entry.reply.node == node) desired_voters[slot] = {node, entry.reply.identity.incarnation};
     }
   }
   return get_membership().plan_change(desired_voters);
 }
 
+bool LeaderQuorum::report_moved_slot(const Membership& next) const {
+  const auto [old_voter, new_voter] =
+      std::ranges::mismatch(get_membership().voters, next.voters, {}, &Voter::node, &Voter::node);
+  if (new_voter == next.voters.end()) return false;
+  const auto& nodes = context_.topology.nodes;
+  replica_.report_event(fmt::format("moves a vote from {} to {}{}", nodes[old_voter->node].name,
+                                    next.has_copy(new_voter->node) ? "" : "the arbiter ",
+                                    nodes[new_voter->node].name));
+  return true;
+}
+
 void LeaderQuorum::complete_header() {
   const EpochLog& log = replica_.log;
   const EpochIndex common_index = std::min(get_watermark(), find_common_index(get_membership(), progress_));
-  const LogEnd common_end = std::max(log.get_common_end(), LogEnd{log.get_term(common_index), common_index});
+  LogEnd common_end = std::max(log.get_common_end(), LogEnd{log.get_term(common_index), common_index});
   std::optional<Membership> membership = plan_change();
+  // The new voter may end before it without having lost anything.
+  if (membership && report_moved_slot(*membership) && !is_planted(PlantedBug::keep_common_end))
+    common_end = {};
   if (!membership && builder_.get_index() == first_index_) membership = get_membership();
   if (membership || common_end != log.get_common_end()) builder_.set_common_end(common_end);
   if (!membership) return;
@@ -86,11 +101,18 @@ void LeaderQuorum::complete_header() {
 void LeaderQuorum::on_heartbeat() {
   const EpochIndex replicated_index = find_replicated_index(progress_);
   const bool needs_bounds = std::exchange(heartbeat_replicated_index_, replicated_index) > get_watermark();
-  const BoundRequest request{builder_.get_term(), needs_bounds ? replicated_index : 0,
-                             context_.start.process};
+  BoundRequest request{builder_.get_term(), needs_bounds ? replicated_index : 0, context_.start.process};
   for (const NodeId peer : replica_.peers) {
     if (needs_bounds || context_.cluster_view.get_relay(peer) != kNoNode)
       context_.outbox.send_message(peer, replica_.shard, request);
+  }
+  const bool is_membership_durable = get_watermark() >= get_last_change_index();
+  for (const NodeId node : placement_.update_placement(get_membership())) {
+    const VoterList& voters = get_membership().voters;
+    const auto voter = std::ranges::find(voters, node, &Voter::node);
+    request.admitted_incarnation =
+        is_membership_durable && voter != voters.end() ? voter->incarnation : kInitialIncarnation;
+    context_.outbox.send_message(node, replica_.shard, request);
   }
 }
 

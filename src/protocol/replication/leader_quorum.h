@@ -1,5 +1,5 @@
-// A leader's side of the membership. It admits new incarnations, and counts the quorums that publications
-// cannot show: those of unanimity, waivers, bounds and joint memberships.
+// A leader's side of the membership. It admits new incarnations and arbiters, and counts the quorums that
+// publications cannot show: those of unanimity, waivers, bounds and joint memberships.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 
 #include "protocol/records/epoch_builder.h"
 #include "protocol/replication/replica_state.h"
+#include "protocol/replication/voter_placement.h"
 
 namespace tideline {
 
@@ -35,6 +36,12 @@ class LeaderQuorum {
   VoterProgress& record_contact(NodeId node, const ReplicaIdentity& identity);
   // Returns the membership that the next epoch should log.
   std::optional<Membership> plan_change() const;
+  // Reports the change of a slot's node. Returns true if `next` has one.
+  bool report_moved_slot(const Membership& next) const;
+  // Each term begins by logging its membership.
+  EpochIndex get_last_change_index() const {
+    return std::max(first_index_, replica_.log.get_memberships().get_latest_index());
+  }
   const Membership& get_membership() const { return replica_.log.get_memberships().get_latest(); }
 
   ReplicaState& replica_;
@@ -44,6 +51,7 @@ class LeaderQuorum {
   // The first entry is the leader's own.
   std::vector<VoterProgress> progress_;
   std::map<NodeId, Time> contact_times_;
+  VoterPlacement placement_{context_, contact_times_};
   EpochIndex counted_watermark_ = 0;
   // find_replicated_index at the last heartbeat.
   EpochIndex heartbeat_replicated_index_ = 0;

@@ -34,9 +34,11 @@ bool ReplicaIncarnation::is_directory_superseded(const Membership& membership) c
   const bool has_logged_membership = log_.get_memberships().get_latest().leader.node != kNoNode;
   if (has_logged_membership || has_lost_epochs_ || !incarnations.contains_incarnation(kInitialIncarnation))
     return false;
-  return std::ranges::any_of(membership.voters, [&](const Voter& voter) {
+  const auto is_other_incarnation = [&](const Voter& voter) {
     return voter.node == context_.node && !incarnations.contains_incarnation(voter.incarnation);
-  });
+  };
+  return std::ranges::any_of(membership.voters, is_other_incarnation) ||
+         is_other_incarnation(membership.displaced_voter);
 }
 
 void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
@@ -64,7 +66,10 @@ bool ReplicaIncarnation::is_waived(NodeId node) const {
 }
 
 bool ReplicaIncarnation::is_waiver_needed() const {
-  return std::ranges::any_of(context_.topology.shards[shard_].replicas, [&](NodeId node) {
+  const Membership& membership = log_.get_memberships().get_latest();
+  std::vector<NodeId> nodes = membership.list_arbiters();
+  nodes.insert(nodes.end(), membership.copies.begin(), membership.copies.end());
+  return std::ranges::any_of(nodes, [&](NodeId node) {
     if (const auto peer = waived_peer_losses_.find(node); peer != waived_peer_losses_.end())
       return peer->second == DataLoss::kLogLost;
     return is_waived(node) && !context_.cluster_view.is_reachable(node);

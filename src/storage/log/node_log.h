@@ -58,7 +58,7 @@ class NodeLog {
     size_t memory_bytes = 0;
   };
 
-  // Recovers the log. `shards` has every replica, with its checkpoint_index and snapshot_index.
+  // Recovers the log. `shards` has every shard, and for each replica its checkpoint_index and snapshot_index.
   NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileSystem& file_system,
           StopSignal& stop_signal);
   ~NodeLog() { stop_threads(); }
@@ -69,7 +69,8 @@ class NodeLog {
   static Path get_retired_path(const Path& directory) { return directory / "retired"; }
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
-  // Constant.
+  // These two are constant.
+  VoteState get_recovered_vote_state(ShardId shard) const { return recovered_logs_.at(shard).vote_state; }
   const IncarnationList& get_incarnations() const { return index_.incarnations; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;

@@ -19,6 +19,9 @@ class WorkerLog final : public Log {
   void append_vote_state(ShardId shard, const VoteState& vote_state) override {
     append_record({.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = vote_state});
   }
+  VoteState get_recovered_vote_state(ShardId shard) const override {
+    return log_.get_recovered_vote_state(shard);
+  }
   LogSequence submit_batch() override {
     batch_.worker_index = worker_index_;
     return log_.submit_batch(std::exchange(batch_, {}));

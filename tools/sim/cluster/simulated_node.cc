@@ -35,7 +35,6 @@ void SimulatedNode::open_log() {
   disk.incarnations.record_start(evidence, ++last_unique_id_);
   const Topology& topology = cluster_.spec.topology;
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    if (topology.find_replica_index(shard, id_) < 0) continue;
     DataLoss& data_loss = disk.shards[shard].vote_state.data_loss;
     data_loss = std::max(data_loss, evidence.get_data_loss());
   }

@@ -21,6 +21,7 @@ void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const E
       const Voter& leader = header.membership.leader;
       require_condition(shards_[shard].leaders.try_emplace(epoch.term, leader).first->second == leader,
                         "shard {} has two leaders in term {}", shard, epoch.term);
+      for (const NodeId arbiter : header.membership.list_arbiters()) shards_[shard].arbiters.insert(arbiter);
     }
   }
   require_condition(*synced.payload == *epoch.payload,

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -51,6 +52,8 @@ class ReplicationMonitor {
     const auto& epochs = shards_[shard].synced_epochs;
     return epochs.empty() ? 0 : epochs.rbegin()->first.first;
   }
+  // True if a synced membership of `shard` has named `node` as its arbiter.
+  bool was_arbiter(NodeId node, ShardId shard) const { return shards_[shard].arbiters.contains(node); }
   // Returns, for each shard, how many epochs a majority has synced.
   std::vector<size_t> count_durable_epochs() const;
 
@@ -69,6 +72,7 @@ class ReplicationMonitor {
     // By term and voter.
     std::map<std::tuple<Term, NodeId, Incarnation>, Voter> votes;
     std::map<Term, Voter> leaders;
+    std::set<NodeId> arbiters;
     std::map<EpochIndex, Term> applied_terms;
     std::map<EpochIndex, uint64_t> row_digests;
   };

@@ -7,7 +7,10 @@
 namespace tideline::sim {
 
 NodeLog::NodeLog(const StorageContext& context) : context_(context) {
-  for (const auto& [shard, disk] : context.disk.shards) tails_[shard] = {disk.epochs, disk.checkpoint.index};
+  for (const auto& [shard, disk] : context.disk.shards) {
+    tails_[shard] = {disk.epochs, disk.checkpoint.index};
+    recovered_vote_states_[shard] = disk.vote_state;
+  }
 }
 
 RecoveredLog NodeLog::recover_shard(ShardId shard) const {

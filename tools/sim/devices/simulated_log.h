@@ -24,6 +24,7 @@ class NodeLog {
   explicit NodeLog(const StorageContext& context);
 
   RecoveredLog recover_shard(ShardId shard) const;
+  VoteState get_recovered_vote_state(ShardId shard) const { return recovered_vote_states_.at(shard); }
   // Records an epoch of an open batch.
   void record_append(ShardId shard, const Epoch& epoch);
   LogSequence submit_batch(LogBatch batch);
@@ -55,6 +56,7 @@ class NodeLog {
 
   const StorageContext& context_;
   std::map<ShardId, ShardTail> tails_;
+  std::map<ShardId, VoteState> recovered_vote_states_;
   std::deque<LogBatch> unsynced_batches_;
 };
 
@@ -66,6 +68,9 @@ class SimulatedLog final : public Log {
 
   void append_epoch(ShardId shard, const Epoch& epoch) override;
   void append_vote_state(ShardId shard, const VoteState& vote_state) override;
+  VoteState get_recovered_vote_state(ShardId shard) const override {
+    return node_log_.get_recovered_vote_state(shard);
+  }
   LogSequence submit_batch() override;
   LogSequence get_synced_sequence() const override { return context_.disk.log_sequence; }
   Duration get_sync_latency() const override { return context_.profile.max_sync_time * 3 / 4; }

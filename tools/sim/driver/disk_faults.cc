@@ -51,6 +51,18 @@ void DiskFaults::destroy_other_machine(NodeId node) {
   cluster_.get_node(node).destroy_other_machine();
   for (ShardId shard = 0; shard < cluster_.get_topology().shards.size(); ++shard)
     destroyed_indexes_[shard] = cluster_.get_monitor().get_last_synced_index(shard);
+  fault_indexes_ = destroyed_indexes_;
+}
+
+bool DiskFaults::has_arbiter_recovered(NodeId node) const {
+  for (const auto& [shard, fault_index] : fault_indexes_) {
+    if (!cluster_.get_monitor().was_arbiter(node, shard)) continue;
+    for (const NodeId copy : cluster_.get_topology().shards[shard].replicas) {
+      const std::optional<ReplicaStatus> replica = cluster_.get_node(copy).get_replica_status(shard);
+      if (!replica || replica->is_unverified || replica->applied_index <= fault_index) return false;
+    }
+  }
+  return true;
 }
 
 bool DiskFaults::has_damaged_site_recovered() const {
@@ -60,7 +72,7 @@ bool DiskFaults::has_damaged_site_recovered() const {
       const std::optional<ReplicaStatus> replica = node.get_replica_status(entry.first);
       return !replica || replica->applied_index > entry.second;
     };
-    return !node.has_other_machine() && node.is_recovered() &&
+    return !node.has_other_machine() && node.is_recovered() && has_arbiter_recovered(node.get_id()) &&
            std::ranges::all_of(destroyed_indexes_, has_later_epoch);
   });
 }
@@ -73,6 +85,8 @@ bool DiskFaults::begin_fault(NodeId node) {
   const SiteId site = cluster_.get_topology().nodes[node].site;
   if (site != damaged_site_ && !has_damaged_site_recovered()) return false;
   damaged_site_ = site;
+  for (ShardId shard = 0; shard < cluster_.get_topology().shards.size(); ++shard)
+    fault_indexes_[shard] = cluster_.get_monitor().get_last_synced_index(shard);
   return true;
 }
 

@@ -38,6 +38,8 @@ class DiskFaults {
 
  private:
   bool has_damaged_site_recovered() const;
+  // True if the shards that have used `node` as their arbiter no longer need what it has acknowledged.
+  bool has_arbiter_recovered(NodeId node) const;
   // Returns false if the fault model forbids a fault at `node` now.
   bool begin_fault(NodeId node);
   bool replace_disk(NodeId node, const Disk& disk);
@@ -47,6 +49,8 @@ class DiskFaults {
   std::optional<SiteId> damaged_site_;
   // By shard: no destroyed machine has acknowledged a later epoch.
   std::map<ShardId, EpochIndex> destroyed_indexes_;
+  // The same at the last fault or destruction.
+  std::map<ShardId, EpochIndex> fault_indexes_;
 };
 
 }  // namespace tideline::sim

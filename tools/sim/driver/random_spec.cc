@@ -40,6 +40,7 @@ ProtocolOptions draw_options(Random& random) {
     *rule = random.draw_bool(0.85);
   }
   if (random.draw_bool(0.3)) options.epoch_interval = random.draw_element<Duration>({200us, 5ms, 20ms});
+  options.arbiter_delay = random.draw_element<Duration>({500ms, 500ms, 1500ms, 5s});
   if (random.draw_bool(0.2)) options.lock_timeout = random.draw_element<Duration>({600ms, 2s});
   if (random.draw_bool(0.2)) options.send_timeout = random.draw_element<Duration>({2s, 5s});
   if (random.draw_bool(0.25)) options.attempt_expiry_epochs = random.draw_element({20, 100});
@@ -106,12 +107,12 @@ std::string describe_cluster_spec(const ClusterSpec& spec) {
       rules.nearest_origin, rules.hot_decider, rules.drain, rules.early_provisional, rules.durable_votes,
       rules.lag_isolation);
   text += fmt::format(
-      "epoch_interval={}us lock_timeout={}us send_timeout={}us attempt_expiry_epochs={} "
+      "arbiter_delay={}us epoch_interval={}us lock_timeout={}us send_timeout={}us attempt_expiry_epochs={} "
       "max_unconfirmed_bytes={} "
       "max_cached_epoch_bytes={} max_in_flight_bytes={}\n",
-      options.epoch_interval.count(), options.lock_timeout.count(), options.send_timeout.count(),
-      options.attempt_expiry_epochs, options.max_unconfirmed_bytes, options.max_cached_epoch_bytes,
-      options.max_in_flight_bytes);
+      options.arbiter_delay.count(), options.epoch_interval.count(), options.lock_timeout.count(),
+      options.send_timeout.count(), options.attempt_expiry_epochs, options.max_unconfirmed_bytes,
+      options.max_cached_epoch_bytes, options.max_in_flight_bytes);
   const NodeMemoryLimits& limits = options.memory_limits;
   text += fmt::format(
       "memory limits: guaranteed_replica={} leader={} follower={} epoch_packet={} control_packet={} "

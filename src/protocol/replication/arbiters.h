@@ -1,0 +1,50 @@
+// A worker's votes in the shards of which its node has no copy. A leader gives such a node the slot of a copy
+// that is absent, so that the shard survives a reboot of another. An *arbiter* stores only a VoteState, and
+// does not know whether it has a slot: the receiver of its reply decides that.
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "protocol/messages/replication.h"
+#include "protocol/replication/context.h"
+
+namespace tideline {
+
+class Arbiters {
+ public:
+  explicit Arbiters(const ReplicationContext& context) : context_(context) {}
+
+  void handle_request(ShardId shard, NodeId sender, const VoteRequest& request);
+  void handle_request(ShardId shard, NodeId sender, const BoundRequest& request);
+
+  bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }
+  void on_batch_submitted(LogSequence sequence);
+  // Sends the replies that have waited for `sequence`.
+  void on_log_synced(LogSequence sequence);
+
+ private:
+  using Reply = std::variant<VoteReply, BoundReply>;
+  struct PendingReply {
+    NodeId receiver = kNoNode;
+    Reply reply;
+    // The batch with the state that it reports, once that is submitted.
+    std::optional<LogSequence> sequence;
+  };
+
+  // Returns the state of `shard` after it has seen `term`.
+  VoteState make_state(ShardId shard, Term term);
+  ReplicaIdentity make_identity(const VoteState& state) const;
+  // Stores `state` if it is new, and sends `reply` once it is synced.
+  void answer_request(ShardId shard, NodeId receiver, const VoteState& state, Reply reply);
+  void send_reply(ShardId shard, NodeId receiver, const Reply& reply);
+
+  const ReplicationContext& context_;
+  // Of the shards that have had a request.
+  std::map<ShardId, VoteState> vote_states_;
+  // While a shard has an entry, it ignores requests. Their senders repeat them.
+  std::map<ShardId, PendingReply> pending_replies_;
+  bool has_unsubmitted_writes_ = false;
+};
+
+}  // namespace tideline

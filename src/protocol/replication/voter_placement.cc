@@ -1,0 +1,76 @@
+#include "protocol/replication/voter_placement.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// The best candidate may be reachable and still not answer, as when its disk is stalled.
+constexpr size_t kMaxCandidateCount = 3;
+
+}  // namespace
+
+Time VoterPlacement::get_last_contact(NodeId node) const {
+  if (node == context_.node) return context_.clock.now;
+  const auto entry = contact_times_.find(node);
+  return entry == contact_times_.end() ? Time::min() : entry->second;
+}
+
+bool VoterPlacement::has_recent_contact(NodeId node) const {
+  return context_.cluster_view.is_reachable(node) &&
+         get_last_contact(node) > context_.clock.now - context_.options.election_timeout;
+}
+
+bool VoterPlacement::is_absent(NodeId node) const {
+  return !context_.cluster_view.is_reachable(node) &&
+         std::max(term_start_, get_last_contact(node)) <= context_.clock.now - context_.options.arbiter_delay;
+}
+
+std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership, VoterSlot slot) const {
+  const Topology& topology = context_.topology;
+  const SiteId absent_site = topology.nodes[membership.copies[slot]].site;
+  std::vector<NodeId> candidates;
+  for (NodeId node = 0; node < topology.nodes.size(); ++node) {
+    const SiteId site = topology.nodes[node].site;
+    const auto excludes_node = [&](NodeId copy) {
+      return copy == node || (topology.nodes[copy].site == site && site != absent_site);
+    };
+    if (topology.nodes[node].is_active() && context_.cluster_view.is_reachable(node) &&
+        !context_.peer_health.is_on_probation(node) && std::ranges::none_of(membership.copies, excludes_node))
+      candidates.push_back(node);
+  }
+  // What has stopped the copy may stop the rest of its site too.
+  std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
+    return std::pair(topology.nodes[node].site == absent_site,
+                     context_.cluster_view.get_normal_round_trip(node));
+  });
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+  return candidates;
+}
+
+std::vector<NodeId> VoterPlacement::update_placement(const Membership& membership) {
+  replacement_.reset();
+  std::vector<NodeId> nodes = membership.list_arbiters();
+  std::optional<VoterSlot> vacant_slot;
+  for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
+    const NodeId copy = membership.copies[slot];
+    const NodeId voter = membership.voters[slot].node;
+    if (voter != copy && has_recent_contact(copy)) {
+      replacement_ = {slot, copy};
+      return nodes;
+    }
+    const bool is_leaving = voter != copy && !context_.topology.nodes[voter].is_active();
+    if ((is_absent(voter) || is_leaving) && (voter != copy || nodes.empty())) vacant_slot = slot;
+  }
+  // A change that the two other copies cannot complete would only add the arbiter to every quorum.
+  if (!vacant_slot ||
+      std::ranges::count_if(membership.copies, [&](NodeId copy) { return has_recent_contact(copy); }) < 2)
+    return nodes;
+  for (const NodeId candidate : list_candidates(membership, *vacant_slot)) {
+    nodes.push_back(candidate);
+    if (!replacement_ && has_recent_contact(candidate)) replacement_ = {*vacant_slot, candidate};
+  }
+  return nodes;
+}
+
+}  // namespace tideline

@@ -1,0 +1,44 @@
+// Chooses the nodes that should hold a shard's slots: its copies, and an arbiter instead of one that is
+// absent.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/records/membership.h"
+#include "protocol/replication/context.h"
+
+namespace tideline {
+
+class VoterPlacement {
+ public:
+  // `contact_times` has the last reply of each node in the leader's term, which begins now.
+  VoterPlacement(const ReplicationContext& context, const std::map<NodeId, Time>& contact_times)
+      : context_(context), contact_times_(contact_times), term_start_(context.clock.now) {}
+
+  // Call it at every heartbeat. Returns the nodes without a copy that the leader must ask for a reply.
+  std::vector<NodeId> update_placement(const Membership& membership);
+  // Returns the node that should hold `slot`, which has `voter` now. Any other node than that has replied.
+  NodeId get_desired_node(VoterSlot slot, const Voter& voter) const {
+    return replacement_ && replacement_->slot == slot ? replacement_->node : voter.node;
+  }
+
+ private:
+  struct Replacement {
+    VoterSlot slot = 0;
+    NodeId node = kNoNode;
+  };
+
+  Time get_last_contact(NodeId node) const;
+  bool has_recent_contact(NodeId node) const;
+  bool is_absent(NodeId node) const;
+  // Returns a few nodes that could take `slot`, the best first.
+  std::vector<NodeId> list_candidates(const Membership& membership, VoterSlot slot) const;
+
+  const ReplicationContext& context_;
+  const std::map<NodeId, Time>& contact_times_;
+  const Time term_start_;
+  std::optional<Replacement> replacement_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,165 @@
+#include "protocol/replication/arbiters.h"
+#include "replication/test_replica.h"
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class ArbiterVotes : public testing::Test {
+ protected:
+  ArbiterVotes() { worker_.recovered_vote_state = {.term = 2, .data_loss = DataLoss::kRolledBack}; }
+
+  void sync_log() {
+    arbiters_.on_batch_submitted(++sequence_);
+    arbiters_.on_log_synced(sequence_);
+  }
+  template <typename Reply>
+  Reply send_request(const auto& request, NodeId sender = 1) {
+    arbiters_.handle_request(1, sender, request);
+    sync_log();
+    return worker_.take_messages<Reply>().at(0).second;
+  }
+  bool request_vote(Term term, LogEnd log_end, NodeId sender = 1, Incarnation incarnation = 101) {
+    return send_request<VoteReply>(make_vote_request(term, false, log_end, incarnation), sender).is_granted;
+  }
+
+  TestWorker worker_;
+  Arbiters arbiters_{worker_.services.replication};
+  LogSequence sequence_ = 0;
+};
+
+TEST_F(ArbiterVotes, RepliesOnlyAfterItsSync) {
+  for (int count = 0; count < 2; ++count) arbiters_.handle_request(1, 1, BoundRequest{2, 7});
+  EXPECT_TRUE(arbiters_.has_unsubmitted_writes());
+  arbiters_.on_log_synced(4);
+  arbiters_.on_batch_submitted(5);
+  arbiters_.on_log_synced(4);
+  EXPECT_TRUE(worker_.take_messages<BoundReply>().empty());
+  arbiters_.on_log_synced(5);
+  EXPECT_EQ(worker_.take_messages<BoundReply>().size(), 1);
+}
+
+TEST_F(ArbiterVotes, ElectsNoLogBeforeItsBound) {
+  EXPECT_EQ(send_request<BoundReply>(BoundRequest{2, 7}).index, 7);
+  EXPECT_FALSE(request_vote(3, {2, 6}));
+  EXPECT_TRUE(request_vote(3, {2, 7}));
+}
+
+TEST_F(ArbiterVotes, VotesForOneIncarnationPerTerm) {
+  EXPECT_FALSE(request_vote(1, {1, 1}));
+  EXPECT_TRUE(request_vote(3, {2, 5}));
+  EXPECT_TRUE(request_vote(3, {2, 5}));
+  EXPECT_FALSE(request_vote(3, {2, 5}, 1, kNewIncarnation));
+  EXPECT_FALSE(request_vote(3, {2, 5}, 2));
+}
+
+TEST_F(ArbiterVotes, PreVoteChangesNothing) {
+  EXPECT_TRUE(send_request<VoteReply>(make_vote_request(9, /*is_pre_vote=*/true)).is_granted);
+  EXPECT_TRUE(request_vote(3, {2, 5}, 2));
+}
+
+TEST_F(ArbiterVotes, DeposedLeaderGetsTheTermAndNoBound) {
+  const auto reply = send_request<BoundReply>(BoundRequest{1, 7});
+  EXPECT_EQ(reply.term, 2);
+  EXPECT_EQ(reply.index, 0);
+}
+
+TEST_F(ArbiterVotes, ReportsALossUntilItsIncarnationIsAdmitted) {
+  EXPECT_EQ(send_request<BoundReply>(BoundRequest{.term = 2, .admitted_incarnation = 99}).identity.data_loss,
+            DataLoss::kRolledBack);
+  EXPECT_EQ(send_request<BoundReply>(BoundRequest{.term = 2, .admitted_incarnation = 100}).identity.data_loss,
+            DataLoss::kNone);
+}
+
+// Frankfurt is down, and Tokyo holds its slot in the shard of Virginia and Oregon.
+class Arbiter : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.has_relays = true; }
+  void SetUp() override {
+    Scenario::SetUp();
+    first_disk_ = get_node(kVirginia).get_disk();
+    get_node(kFrankfurt).crash_process();
+    run_for(7s);
+    ASSERT_TRUE(cluster_->get_monitor().was_arbiter(kTokyo, kVirginia));
+  }
+  void reboot_node(NodeId node) {
+    get_node(node).cut_power();
+    get_node(node).start_process();
+  }
+  void expect_deposit_within(Duration timeout) {
+    const Time start = environment_.get_time();
+    EXPECT_EQ(execute_request(kSingapore, {make_add(virginia_wallet_, 1)}), "committed");
+    EXPECT_LT(environment_.get_time() - start, timeout);
+  }
+
+  Disk first_disk_;
+};
+
+TEST_F(Arbiter, AdmitsARebootedLeaderAndThenARebootedFollower) {
+  for (const NodeId node : {kVirginia, kOregon, kTokyo, kVirginia}) {
+    reboot_node(node);
+    expect_deposit_within(3s);
+    run_for(3s);
+  }
+  EXPECT_EQ(read_values({virginia_wallet_}), "104");
+}
+
+TEST_F(Arbiter, AdmitsARestoredCopy) {
+  expect_deposit_within(1s);
+  get_node(kVirginia).replace_disk(first_disk_);
+  reboot_node(kVirginia);
+  expect_deposit_within(4s);
+  EXPECT_EQ(read_values({virginia_wallet_}), "102");
+}
+
+TEST_F(Arbiter, IsUnanimousWithBothCopiesAfterAPowerLoss) {
+  for (const NodeId node : {kVirginia, kOregon, kTokyo}) reboot_node(node);
+  expect_deposit_within(5s);
+}
+
+// The arbiter's bound is before the common end of the three copies, which would look like a second loss.
+TEST_F(Arbiter, CountsAsIntactBesideARestoredAndARebootedCopy) {
+  get_node(kVirginia).replace_disk(first_disk_);
+  get_node(kVirginia).start_process();
+  reboot_node(kOregon);
+  expect_deposit_within(6s);
+}
+
+TEST_F(Arbiter, ReplacesAFailedCopyWhenTheAbsentOneReturnsFromAReboot) {
+  get_node(kOregon).crash_process();
+  run_for(5s);
+  reboot_node(kFrankfurt);
+  expect_deposit_within(6s);
+}
+
+TEST_F(Arbiter, ReturnsTheSlotAtOnce) {
+  get_node(kFrankfurt).start_process();
+  run_for(2s);
+  for (const NodeId node : {kOregon, kTokyo}) get_node(node).crash_process();
+  expect_deposit_within(1s);
+}
+
+TEST_F(Arbiter, IsReplacedIfItFailsToo) {
+  get_node(kTokyo).crash_process();
+  run_for(7s);
+  reboot_node(kVirginia);
+  expect_deposit_within(3s);
+}
+
+TEST_F(Arbiter, IsNoCopy) {
+  get_node(kOregon).crash_process();
+  const auto sends = run_sends(
+      10, 500ms, [&](int) { return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)}); });
+  EXPECT_THAT(await_answers(sends), Each(Not(StartsWith("committed"))));
+}
+
+TEST_F(Arbiter, AbsentCopyStillRefusesADirectoryAsInitLeftIt) {
+  get_node(kFrankfurt).replace_disk({IncarnationList::make_initial_list()});
+  get_node(kFrankfurt).start_process();
+  run_for(2s);
+  EXPECT_THAT(get_node(kFrankfurt).get_process()->get_exit_reason(), StartsWith("the data directory is as"));
+  get_node(kFrankfurt).replace_disk({});
+}
+
+}  // namespace
+}  // namespace tideline::sim
