@@ -17,4 +17,4 @@ These still derive from `election_timeout` where they are used. **The first four
 | Elections and their veto | 2/3 to 4 | `replication/election*.cc` |
 | A silent follower or leader | 1 | `replication/follower_link.h`, `worker_services.h` |
 
-The last row belongs to a future failure detector, together with the sessions' link timeout and the transport's `peer_timeout`.
+A silent node is measured by [the failure detector](fast-failover.md), whose timeout is `Timeouts::node_failure`, so a faster failover did not need a lower `election_timeout`.

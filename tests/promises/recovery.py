@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -42,13 +43,26 @@ def reboot_node(cluster: LocalCluster, node: str) -> None:
     cluster.inject_fault("start", node)
 
 
+def wait_for_arbiters(log_offsets: dict[Path, int], absent_node: str, shards: set[int]) -> None:
+    """Waits until the logs, from `log_offsets` on, report an arbiter for `absent_node` in all `shards`."""
+    pattern = f'moves a vote from {absent_node} to the arbiter [^"]*" shard=([0-9]+)'.encode()
+    for _ in iterate_attempts("the shards have arbiters"):
+        text = b"".join(path.read_bytes()[offset:] for path, offset in log_offsets.items())
+        if shards <= {int(shard) for shard in re.findall(pattern, text)}:
+            return
+        time.sleep(0.1)
+
+
 def check_reboots(cluster: LocalCluster, client: Client) -> Iterator[str]:
-    """A rebooted copy counts only once both others admit it, or with a waiver, which lasts for one start."""
-    home, _, absent_node = client.describe_cluster(client.nodes[0]).shards[0].replicas
+    """A rebooted copy counts only once two other voters admit it, or for one start with a waiver."""
+    shards = client.describe_cluster(client.nodes[0]).shards
+    home, _, absent_node = shards[0].replicas
+    nodes_without_copy = [node for node in cluster.nodes if node not in shards[0].replicas]
     partition = f"{cluster.nodes[home]['site']}/reboot".encode()
     config_file = str(cluster.directory / "cluster.toml")
     cluster.wait_until_healthy()
-    cluster.inject_fault("kill", absent_node)
+    for node in [*nodes_without_copy, absent_node]:
+        cluster.inject_fault("kill", node)
     for _ in range(2):
         reboot_node(cluster, home)
         for _ in iterate_attempts("status names the copy that waits"):
@@ -62,6 +76,16 @@ def check_reboots(cluster: LocalCluster, client: Client) -> Iterator[str]:
                             "--config", config_file, "--node", home).check_returncode()
         cluster.inject_fault("start", home)
         client.execute(write, random.Random(0), home)
+    log_offsets = {path: path.stat().st_size for path in cluster.directory.glob("logs/*.log")}
+    for node in nodes_without_copy:
+        cluster.inject_fault("start", node)
+    wait_for_arbiters(log_offsets, absent_node,
+                      {index for index, shard in enumerate(shards) if shard.replicas[0] == home})
+    # Each of the two steps of that change, and the write that may precede it, takes one confirmation.
+    for _ in range(3):
+        client.execute(make_transaction(make_put(b"", partition=partition)), random.Random(0), home)
+    reboot_node(cluster, home)
+    client.execute(make_transaction(make_put(b"", partition=partition)), random.Random(0), home)
     cluster.inject_fault("start", absent_node)
     cluster.wait_until_healthy()
 

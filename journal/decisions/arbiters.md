@@ -1,0 +1,29 @@
+# Arbiters
+
+[The manual](../../docs/internals/replication.md#arbiters) has the rules.
+
+## The problem
+
+A rebooted node is a new [incarnation](votes-belong-to-incarnations.md), which the two other voters must admit. With one site down, one reboot stopped 26 of 64 shards until an operator waived that site.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Remove the absent copy from the voters | The other two then survive reboots. But if one of them fails as the absent copy returns, the shard stops, which it did not before. |
+| A witness that survives a reboot, on another device | It needs hardware and configuration, and a snapshot of a whole machine restores it too. |
+| Give the absent copy's slot to a node without a copy | Chosen. It is an ordinary change of the membership, and the arbiter needs only the two requests that a lagging copy already answers. |
+
+## Details that building it changed
+
+- **The membership remembers the displaced incarnation.** Otherwise a node that returns on the empty mount point of its volume would find no other incarnation of itself, and would rebuild instead of exiting.
+  The field is encoded only while there is an arbiter.
+- **An arbiter needs no release.** Copies do not move, so every quorum includes a copy, and a disk fault of a former arbiter is over once all three copies have caught up. `status` is not healthy before that.
+  Moving copies will need releases.
+- **A slot moves only while both other copies answer,** and only to a node that has answered. A joint membership that cannot be completed would add the arbiter to every quorum.
+- **An arbiter may be at the absent copy's own site,** so three sites with several nodes each survive a reboot beside a failed node.
+
+## Tests
+
+The simulator draws delays from 0.5 s on, and gave 21 slots to arbiters in its first 40 seeds. `check_reboots` now stops the nodes without a copy for its checks of waivers, which would otherwise depend on
+their speed, and then also checks a reboot beside an arbiter.

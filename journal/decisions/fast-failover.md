@@ -1,0 +1,32 @@
+# A failover of half a second
+
+[The manual](../../docs/internals/replication.md#failover) has the rules.
+
+## The problem
+
+A shard confirmed again 1,070 ms after its leader's node failed: 450 ms of silence, a pre-vote, a vote, the winner's announcement and its first epoch. All 13 shards of that node then went to the same follower, and returned
+together one second after the restart, also to a node that crashed every 20 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Halve `election_timeout` | Not built. It would leave 3.5 round trips after the timeout, and a worker that is late by two heartbeats would lose its shards. |
+| A pre-vote during the silence, and an ordinary vote after it | Not built. It costs one more one-way trip, 35 to 110 ms, than the next. |
+| A detector per node, and a vote that is sent unasked | Chosen. In the simulator, each of the five sites' shards confirms within 260 ms, the leader's last datagram and three one-way trips between the followers. |
+| Beacons as a new unordered datagram type | Not needed. New frames leave whatever was lost before them, so the receiver only has to count datagrams instead of frames. Busy links carry no beacons at all. |
+| The follower with the longer log succeeds | If the crash drops what is in flight, that is always the nearer one, so nothing is spread. The vote therefore carries the missing epochs, up to 512 or 1 MiB. |
+| Spread by handovers after the failover | Not built. Each handover pauses a shard again, while it works off its backlog. |
+
+## Details that building it changed
+
+- **The term of the vote need not be new to the successor.** Its own pre-vote can reveal that term first, and in a handover it is already a candidate. What matters is that it has voted for no other.
+- **Only two listed incarnations use this path.** Unanimity and waivers need the veto, and votes that were cast after the election began.
+- **Handovers use the same vote,** which shortens their pause by a round trip.
+- **Messages wait from the suspicion on.** Before, all that was sent to the failed leader during 450 ms was lost, and ended as unknown.
+- **Probation counts only failures of a node that led a shard.** That excludes planned stops without a new message. A crash during the probation restarts it, but does not double it.
+- **The link timeout of 700 ms stays.** It needs replies, so it also detects links that work in one direction, and it starts the relays.
+
+## Cost
+
+An idle node sends up to 50 instead of 20 frames a second to each node that shares a shard with it. A pause of a whole node costs an election from about 230 ms on, instead of 350 to 450 ms, unless shorter pauses have preceded it.
