@@ -50,6 +50,9 @@ class LockstepLog final : public Log {
   void append_vote_state(ShardId shard, const VoteState& state) override {
     log_.append_vote_state(shard, state);
   }
+  VoteState get_recovered_vote_state(ShardId shard) const override {
+    return log_.get_recovered_vote_state(shard);
+  }
   LogSequence submit_batch() override { return submitted_sequence_ = log_.submit_batch(); }
   LogSequence get_synced_sequence() const override { return synced_sequence_; }
   Duration get_sync_latency() const override { return 500us; }
