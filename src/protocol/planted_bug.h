@@ -25,6 +25,8 @@ namespace tideline {
   X(resolve_out_of_order)       /* A write reaches the store before earlier writes of its key. */            \
   X(drop_deferred_keys)         /* A transaction does not see the sole user of its partition. */             \
   X(ignore_unindexed_requests)  /* A resend does not see the unapplied id row of a busy partition. */        \
+  X(ignore_deferred_peers)      /* An add without keys is tested without the deltas of its peers. */         \
+  X(resolve_without_peers)      /* A deferred add resolves from the value that it first saw. */              \
   X(resolve_foreign_writes)     /* Writes that depend on another shard are resolved at once. */              \
   X(trust_wall_clock)           /* A node does not compare its wall clock with the cluster time. */          \
   X(ignore_id_partition)        /* A request id is neither checked nor stored in id_partition. */            \

@@ -59,9 +59,118 @@ TEST(KeylessEvaluator, AgreesWithTheGeneralEvaluation) {
   EXPECT_EQ(keyless.run_piece(scan).summary, general.run_piece(scan).summary);
 }
 
+// Runs each step on an executor that defers keys, and on one that always has them.
+class DeferredPeers : public testing::Test {
+ protected:
+  DeferredPeers() {
+    // This lock keeps a key in the partition.
+    general_.run_piece({make_get("unused")}, {.takes_locks = true});
+    run_on_both([](TestExecutor& executor) {
+      for (const std::string_view item : {"a", "b"}) executor.store_integer(item, 20);
+    });
+  }
+
+  void run_on_both(const auto& step) {
+    step(keyless_);
+    step(general_);
+  }
+
+  Operation draw_add(std::string_view item) {
+    Operation add = make_add(item, random_.draw_integer(-6, 6));
+    add.must_exist = random_.draw_chance(50);
+    add.has_min = add.amount < 0;
+    add.has_max = add.amount > 0;
+    add.max = add.has_max ? 40 : 0;
+    return add;
+  }
+
+  DependencyVector draw_dependencies() {
+    return random_.draw_chance(60) ? make_dependencies({{1, term_, last_index_ += 1}}) : DependencyVector();
+  }
+
+  void start_piece() {
+    Operations operations{
+        draw_add(random_.draw_element<std::string_view>({"a", "a", "a", "a", "a", "b", "b", "c"}))};
+    if (random_.draw_chance(20) && operations[0].item != "b") operations.push_back(draw_add("b"));
+    if (random_.draw_chance(50))
+      operations.push_back(make_operation(OperationKind::kStampedPut, "history/", Value::make_integer(1)));
+    const std::string id = fmt::format("id-{}", id_count_ += random_.draw_chance(97) ? 1 : 0);
+    const PieceOptions options{
+        .request_id = id, .takes_locks = random_.draw_chance(50), .dependencies = draw_dependencies()};
+    pieces_.emplace_back(&keyless_.run_piece(operations, options), &general_.run_piece(operations, options));
+    const bool has_peers = std::exchange(has_pending_piece_, true);
+    peer_count_ += has_peers && !pieces_.back().first->had_keys ? 1 : 0;
+  }
+
+  void decide_pieces(int percent) {
+    for (const auto& [actual, expected] : pieces_) {
+      ASSERT_EQ(actual->locks.has_value(), expected->locks.has_value());
+      if (!actual->locks.has_value() || !random_.draw_chance(percent)) continue;
+      if (random_.draw_chance(25)) {
+        keyless_.abort_piece(*actual);
+        general_.abort_piece(*expected);
+      } else {
+        const DependencyVector dependencies = draw_dependencies();
+        keyless_.commit_piece(*actual, dependencies);
+        general_.commit_piece(*expected, dependencies);
+      }
+    }
+  }
+
+  // Confirms the writes up to `index`, and rolls the later ones back.
+  void settle_writes(EpochIndex index) {
+    cuts_.push_back({term_++, index});
+    run_on_both([&](TestExecutor& executor) {
+      executor.services.tracker.record_cut_table(1, {term_, cuts_}, true);
+      executor.run_until_idle();
+    });
+    last_index_ = index;
+  }
+
+  void apply_epoch() {
+    run_on_both([](TestExecutor& executor) { executor.apply_epoch(); });
+  }
+
+  TestExecutor keyless_;
+  TestExecutor general_;
+  Random random_{2};
+  std::vector<std::pair<PieceState*, PieceState*>> pieces_;
+  std::vector<Cut> cuts_;
+  Term term_ = 1;
+  EpochIndex last_index_ = 0;
+  int id_count_ = 0;
+  bool has_pending_piece_ = false;
+  int peer_count_ = 0;
+};
+
+TEST_F(DeferredPeers, AgreeWithTheGeneralEvaluation) {
+  for (int round = 0; round < 2000; ++round) {
+    for (int step = random_.draw_integer(1, 6); step > 0; --step) {
+      const EpochIndex first_index = ++last_index_;
+      for (int count = random_.draw_integer(1, 2); count > 0; --count) start_piece();
+      ASSERT_NO_FATAL_FAILURE(decide_pieces(40));
+      if (random_.draw_chance(40))
+        settle_writes(first_index + random_.draw_index(last_index_ - first_index + 1));
+      if (random_.draw_chance(30)) apply_epoch();
+    }
+    // Each pass lets at least one waiting piece run.
+    for (size_t pass = 0; pass < pieces_.size(); ++pass) ASSERT_NO_FATAL_FAILURE(decide_pieces(100));
+    settle_writes(++last_index_);
+    apply_epoch();
+    for (const auto& [actual, expected] : std::exchange(pieces_, {})) {
+      ASSERT_EQ(actual->summary, expected->summary) << "round " << round;
+      ASSERT_EQ(actual->dependencies, expected->dependencies) << "round " << round;
+    }
+    const Operations reads{make_get("a"), make_get("b"), make_get("c")};
+    ASSERT_EQ(keyless_.run_piece(reads).summary, general_.run_piece(reads).summary) << "round " << round;
+    has_pending_piece_ = false;
+  }
+  EXPECT_GT(peer_count_, 2500);
+}
+
 class UnindexedRequest : public testing::Test, protected TestExecutor {
  protected:
-  // Its unconfirmed write keeps the partition in use.
+  // Its unconfirmed write creates the item, so the later adds need keys.
   void SetUp() override { run_piece({make_add("a", 1)}, {.dependencies = make_dependencies({{2, 1, 1}})}); }
 
   const Operations credit_{make_add("a", 10)};

@@ -81,7 +81,7 @@ struct TestExecutor::TestPiece final : Piece {
     if (evaluation.has_passed() && lock_plan.takes_locks) {
       state.effect_bytes = evaluation.effects.bytes;
       state.effects = {evaluation.effects.count, state.effect_bytes};
-      owner.executor.take_locks(state.locks, state.effects, evaluation.exclusive_access,
+      owner.executor.take_locks(state.locks, state.effects, evaluation.key_deferral,
                                 {lock_plan.priority, owner.services.clock.now + lock_plan.lock_duration});
     } else if (evaluation.effects.count > 0) {
       evaluation.dependencies.merge_vector(dependencies);

@@ -84,7 +84,7 @@ void Participant::vote_to_abort(const Attempt& attempt, const PieceAbort& abort)
 Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const Piece& piece,
                                                   const Evaluation& evaluation, Vote& vote) {
   const PrepareRecord record{attempt, evaluation.effects};
-  Prepared& prepared = take_locks(builder_.open_record(record), record, evaluation.exclusive_access,
+  Prepared& prepared = take_locks(builder_.open_record(record), record, evaluation.key_deferral,
                                   piece.lock_plan.lock_duration);
   if (!attempt.is_read_only)
     prepared.result_charge =
@@ -109,7 +109,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
 }
 
 Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord& record,
-                                               std::optional<ExclusivePartitionAccess> exclusive_access,
+                                               const std::optional<KeyDeferral>& key_deferral,
                                                Duration lock_duration) {
   auto prepared = std::make_unique<Prepared>(*this);
   prepared->attempt = record.attempt;
@@ -119,7 +119,7 @@ Participant::Prepared& Participant::take_locks(RecordId id, const PrepareRecord&
   prepared->charge.set_bytes(sizeof(Prepared) + 2 * record.effects.bytes.size());
   prepared->effects = {record.effects.count, prepared->effect_bytes.get_view()};
   executor_.take_locks(
-      prepared->locks, prepared->effects, std::move(exclusive_access),
+      prepared->locks, prepared->effects, key_deferral,
       {{record.attempt.start_timestamp, record.attempt.id}, context_.clock.now + lock_duration});
   // An origin numbers its attempts consecutively.
   const AttemptId& attempt = record.attempt.id;

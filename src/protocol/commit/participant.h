@@ -91,7 +91,7 @@ class Participant {
   using PreparedList = IntrusiveList<Prepared, Prepared>;
 
   Prepared& take_locks(RecordId id, const PrepareRecord& record,
-                       std::optional<ExclusivePartitionAccess> exclusive_access, Duration lock_duration);
+                       const std::optional<KeyDeferral>& key_deferral, Duration lock_duration);
   Vote make_vote(const Evaluation& evaluation) const;
   void send_vote(const ParticipantPiece& piece, Evaluation& evaluation);
   void vote_to_abort(const Attempt& attempt, const PieceAbort& abort);

@@ -86,7 +86,7 @@ struct Evaluation {
   // One of its writes could not resolve before an earlier write of the same key.
   bool has_blocked_writes = false;
   // Only for a piece that has passed.
-  std::optional<ExclusivePartitionAccess> exclusive_access;
+  std::optional<KeyDeferral> key_deferral;
 };
 
 }  // namespace tideline

@@ -64,7 +64,7 @@ void Evaluator::reject_evaluation(const Verdict& rejection) {
   append_request_effects();
   evaluation_->verdict = rejection;
   evaluation_->effects = effects_.get_list();
-  evaluation_->exclusive_access.reset();
+  evaluation_->key_deferral.reset();
 }
 
 // A scan has lacked rows, because the overlay hides some. Each later scan that does so too would restart the
@@ -113,10 +113,9 @@ bool Evaluator::run_piece() {
   evaluation_->verdict.results = results_;
   if (!observer_.check_readers()) return false;
   if (sole_partition != nullptr && content_->has_writes()) {
-    ExclusivePartitionAccess& exclusive_access =
-        evaluation_->exclusive_access.emplace(ExclusivePartitionAccess{sole_partition->table_hash});
+    KeyDeferral& key_deferral = evaluation_->key_deferral.emplace(KeyDeferral{sole_partition->table_hash});
     for (const auto& [key, amount] : evaluation_->amounts)
-      exclusive_access.delta_results.push_back(key->versions.get_value().integer + amount);
+      key_deferral.delta_results.push_back(key->versions.get_value().integer + amount);
   }
   return true;
 }

@@ -51,9 +51,9 @@ void Executor::commit_evaluation(Evaluation& evaluation, bool stores_results, ui
   WritesRecord record{
       .dependencies = evaluation.dependencies, .verdict = evaluation.verdict, .effects = evaluation.effects};
   if (!stores_results) record.verdict.results = {};
-  write_sets_.install_writes(
-      record, evaluation.exclusive_access.has_value() ? &*evaluation.exclusive_access : nullptr,
-      touched_shards, evaluation.has_blocked_writes);
+  write_sets_.install_writes(record,
+                             evaluation.key_deferral.has_value() ? &*evaluation.key_deferral : nullptr,
+                             touched_shards, evaluation.has_blocked_writes);
 }
 
 void Executor::fill_id_partition(const EffectList& effects, const Verdict& answer,

@@ -39,12 +39,12 @@ class Executor {
   void fill_id_partition(const EffectList& effects, const Verdict& answer, DependencyVector& dependencies);
   // Takes the locks of `effects`, whose bytes must outlive `locks`.
   void take_locks(std::optional<LockSet>& locks, const EffectList& effects,
-                  std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner) {
-    locks.emplace(overlay_, effects, std::move(exclusive_access), owner);
+                  const std::optional<KeyDeferral>& key_deferral, const LockOwner& owner) {
+    locks.emplace(overlay_, effects, key_deferral, owner);
   }
   // Installs the writes of a prepared piece, which still holds `locks`.
   void install_writes(WritesRecord& record, const LockSet& locks, uint64_t touched_shards) {
-    write_sets_.install_writes(record, locks.get_exclusive_access(), touched_shards);
+    write_sets_.install_writes(record, locks.get_key_deferral(), touched_shards);
   }
 
   // Tells the scheduler that the transaction with `start_timestamp` has installed `effects`.

@@ -16,7 +16,7 @@ Evaluation& KeyObserver::begin_evaluation(const PieceContent& content, const Loc
   evaluation_.amounts.clear();
   evaluation_.fits_reservations = true;
   evaluation_.has_blocked_writes = false;
-  evaluation_.exclusive_access.reset();
+  evaluation_.key_deferral.reset();
   evaluation_.waits_only_for_readers = false;
   evaluation_.finding = Finding::kNone;
   evaluation_.has_empty_id_partition = false;

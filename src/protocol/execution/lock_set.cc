@@ -32,11 +32,11 @@ std::pair<KeySpace, LockMode> get_lock_type(EffectKind kind) {
 
 }  // namespace
 
-LockSet::LockSet(Overlay& overlay, const EffectList& effects,
-                 std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner)
-    : overlay_(overlay), effects_(effects), exclusive_access_(std::move(exclusive_access)), owner_(owner) {
-  if (exclusive_access_.has_value()) {
-    overlay.defer_keys(*this, *exclusive_access_);
+LockSet::LockSet(Overlay& overlay, const EffectList& effects, const std::optional<KeyDeferral>& key_deferral,
+                 const LockOwner& owner)
+    : overlay_(overlay), effects_(effects), owner_(owner) {
+  if (key_deferral.has_value()) {
+    overlay.get_deferred_keys().add_user(*this, *key_deferral);
   } else {
     create_keys();
   }
@@ -51,15 +51,12 @@ void LockSet::create_keys() {
         Overlay::find_or_create_key(overlay_.find_or_create_partition(effect.partition, partition_hash),
                                     space, space == KeySpace::kRanges ? "" : effect.item);
     KeyLocks& key_locks = key->find_or_create_locks();
-    // The key's possible values include this lock's own amount, which its bounds do not.
-    const Interval permitted_values{Int128{effect.min_before} + std::min<int64_t>(effect.amount, 0),
-                                    Int128{effect.max_before} + std::max<int64_t>(effect.amount, 0)};
     locks_.push_back(
         {std::move(key),
          {.owner = &owner_,
           .mode = mode,
           .amount = effect.amount,
-          .permitted_values = permitted_values,
+          .permitted_values = get_permitted_values(effect),
           .range = space == KeySpace::kRanges ? ItemRange::make_range(effect.item, effect.end_item)
                                               : ItemRange()}});
     key_locks.add_holder(locks_.back().lock);

@@ -6,18 +6,23 @@
 
 namespace tideline {
 
+// Returns the values of its key that the bounds of `add` permit while its own amount is undecided.
+inline Interval get_permitted_values(const Effect& add) {
+  return {Int128{add.min_before} + std::min<int64_t>(add.amount, 0),
+          Int128{add.max_before} + std::max<int64_t>(add.amount, 0)};
+}
+
 // The locks of one prepared piece, which it holds until this object is destroyed.
 class LockSet final : public DeferredKeys {
  public:
   // The locks must not conflict with any holder, and the bytes of `effects` must outlive this object.
-  LockSet(Overlay& overlay, const EffectList& effects,
-          std::optional<ExclusivePartitionAccess> exclusive_access, const LockOwner& owner);
+  LockSet(Overlay& overlay, const EffectList& effects, const std::optional<KeyDeferral>& key_deferral,
+          const LockOwner& owner);
   ~LockSet() override;
 
-  // Returns null unless the piece is still alone in its partition.
-  const ExclusivePartitionAccess* get_exclusive_access() const {
-    return is_deferred() ? &*exclusive_access_ : nullptr;
-  }
+  // Returns null unless the keys are still deferred.
+  const KeyDeferral* get_key_deferral() const { return is_deferred() ? &deferral : nullptr; }
+  Contents get_contents() const override { return {State::kLocked, effects_}; }
 
  private:
   struct HeldLock {
@@ -29,7 +34,6 @@ class LockSet final : public DeferredKeys {
 
   Overlay& overlay_;
   EffectList effects_;
-  std::optional<ExclusivePartitionAccess> exclusive_access_;
   LockOwner owner_;
   // Its capacity is reserved, so the locks do not move.
   ArenaVector<HeldLock, LockSet> locks_;

@@ -66,24 +66,9 @@ Partition& Overlay::find_or_create_partition(const PartitionName& name) {
   object_bytes_ += estimate_object_bytes(partition);
   partitions_.insert_object(name.table_hash, std::move(created));
   last_partition_ = &partition;
-  // If the entry belongs to another partition with this hash, creating its keys does no harm.
-  DeferredKeys* keys = take_deferred_keys(name.table_hash);
-  if (is_planted(PlantedBug::drop_deferred_keys)) return partition;
-  if (keys != nullptr) keys->create_keys();
+  // If these belong to another partition with this hash, creating their keys does no harm.
+  deferred_keys_.create_keys(name.table_hash);
   return partition;
-}
-
-DeferredKeys* Overlay::take_deferred_keys(uint64_t table_hash) {
-  DeferredKeys* keys = deferred_keys_.find_object(table_hash, [](const DeferredKeys&) { return true; });
-  if (keys != nullptr) deferred_keys_.extract_object(table_hash, *keys)->overlay_ = nullptr;
-  return keys;
-}
-
-void Overlay::defer_keys(DeferredKeys& keys, const ExclusivePartitionAccess& exclusive_access) {
-  take_deferred_keys(exclusive_access.table_hash);
-  deferred_keys_.insert_object(exclusive_access.table_hash, &keys);
-  keys.overlay_ = this;
-  keys.table_hash_ = exclusive_access.table_hash;
 }
 
 void Overlay::add_write(const RowKey& key, Write& write) {

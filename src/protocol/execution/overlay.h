@@ -1,8 +1,7 @@
 // The keys of one shard that are in use at its leader, above the values in the store. A key exists while a
 // KeyRef refers to it, and a partition while it has a key.
 //
-// Most partitions are used by one transaction at a time. That transaction's locks and writes stay in its own
-// encoded effects, and get their keys only if another transaction arrives (DeferredKeys).
+// Most partitions have few transactions in flight, and need no keys for them (deferred_keys.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,6 +14,7 @@
 #include "base/hash.h"
 #include "base/pointer_table.h"
 #include "base/small_bytes.h"
+#include "protocol/execution/deferred_keys.h"
 #include "protocol/execution/key_locks.h"
 #include "protocol/execution/load_budget.h"
 #include "protocol/execution/version_chain.h"
@@ -162,36 +162,6 @@ struct Partition final : Recycled<Partition> {
   uint32_t long_item_count = 0;
 };
 
-// Locks or writes in a partition that nothing else uses. They have no keys until something does.
-class DeferredKeys {
- public:
-  DeferredKeys() = default;
-  DeferredKeys(const DeferredKeys&) = delete;
-  DeferredKeys& operator=(const DeferredKeys&) = delete;
-  virtual ~DeferredKeys();
-
-  bool is_deferred() const { return overlay_ != nullptr; }
-  // Starts to fetch what the destructor will touch.
-  void prefetch_entry() const;
-
- private:
-  friend class Overlay;
-
-  // Called at most once, when the partition is used again.
-  virtual void create_keys() = 0;
-
-  Overlay* overlay_ = nullptr;
-  uint64_t table_hash_ = 0;
-};
-
-// A piece that writes is alone in its only partition, so its locks and writes can be deferred.
-struct ExclusivePartitionAccess {
-  // PartitionName::table_hash.
-  uint64_t table_hash = 0;
-  // They hold as long as the keys stay deferred.
-  DeltaResults delta_results;
-};
-
 class Overlay {
  public:
   Overlay(StoreReader& reader, LoadBudget& budget) : reader_(reader), budget_(budget) {}
@@ -205,12 +175,14 @@ class Overlay {
   }
   // Starts to fetch what is_request_absent will read.
   void prefetch_request(const PartitionName& name, std::string_view request_id) const;
-  // False only if the partition has no keys, deferred or not.
-  bool may_use_partition(const PartitionName& name) const {
-    const auto is_match = [](const auto& /*object*/) { return true; };
-    return deferred_keys_.find_object(name.table_hash, is_match) != nullptr ||
-           partitions_.find_object(name.table_hash, is_match) != nullptr;
+  // Starts to fetch the partition or its deferred keys, after prefetch_partition.
+  void prefetch_users(const PartitionName& name) const {
+    prefetch_object(find_partition_candidate(name));
+    deferred_keys_.prefetch_users(name.table_hash);
   }
+  // False only if the partition has no keys, apart from deferred ones.
+  bool may_have_keys(const PartitionName& name) const { return find_partition_candidate(name) != nullptr; }
+  DeferredKeyTable& get_deferred_keys() { return deferred_keys_; }
   // True only if the store has no row of `request_id`, not even a shadow row. It creates no key.
   bool is_request_absent_in_store(std::string_view partition, uint64_t stored_hash,
                                   std::string_view request_id) const;
@@ -237,10 +209,6 @@ class Overlay {
   // Moves the stamped rows of a key in KeySpace::kPrefix to the keys of their items.
   static void index_stamped_rows(Key& prefix_key);
 
-  // Makes `keys` stand for the partition, in place of any other DeferredKeys. The partition's present keys,
-  // if any, must be released before it is used again.
-  void defer_keys(DeferredKeys& keys, const ExclusivePartitionAccess& exclusive_access);
-
   // False unless the store, or a record of an earlier term, has a row of RowKind::kShadowRequest.
   bool may_have_shadow_rows() const { return has_created_shadow_key_ || reader_.has_shadow_rows(); }
   // Returns true if the key has its base. Otherwise a read is in progress, or the LoadBudget has refused it.
@@ -265,13 +233,14 @@ class Overlay {
   size_t get_object_bytes() const { return object_bytes_; }
 
  private:
-  friend class DeferredKeys;
-
   struct Load {
     KeyRef key;
     size_t guaranteed_bytes = 0;
   };
 
+  const Partition* find_partition_candidate(const PartitionName& name) const {
+    return partitions_.find_object(name.table_hash, [](const Partition& /*partition*/) { return true; });
+  }
   // The key's references own it.
   Key& create_key(Partition& partition, KeySpace space, std::string_view item);
   KeyRef find_or_create_request_key(Partition& partition, std::string_view request_id);
@@ -282,16 +251,13 @@ class Overlay {
   void remove_unindexed_request(Write& write);
   // Makes `value` the base of `key` if `is_admitted`, and records its size in any case.
   void store_loaded_value(Key& key, const Value& value, bool is_admitted);
-  // Returns the entry of deferred_keys_ with `table_hash`, after removing it, or null.
-  DeferredKeys* take_deferred_keys(uint64_t table_hash);
 
   StoreReader& reader_;
   LoadBudget& budget_;
   size_t object_bytes_ = 0;
   bool has_created_shadow_key_ = false;
   PointerTable<std::unique_ptr<Partition>> partitions_;
-  // By the table hash of a partition that is not in partitions_.
-  PointerTable<DeferredKeys*> deferred_keys_;
+  DeferredKeyTable deferred_keys_;
   // A hot partition has thousands of request ids in flight. Each is in at most one of these tables.
   PointerTable<Key*> request_keys_;
   PointerTable<Write*> unindexed_requests_;
@@ -305,14 +271,6 @@ class Overlay {
 inline KeyLocks& Key::find_or_create_locks() {
   if (locks == nullptr) Overlay::create_locks(*this);
   return *locks;
-}
-
-inline DeferredKeys::~DeferredKeys() {
-  if (is_deferred()) overlay_->deferred_keys_.extract_object(table_hash_, *this);
-}
-
-inline void DeferredKeys::prefetch_entry() const {
-  if (is_deferred()) overlay_->deferred_keys_.prefetch_entry(table_hash_);
 }
 
 inline KeyRef::KeyRef(Key& key) : key_(&key) { ++key.reference_count; }

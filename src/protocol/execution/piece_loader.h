@@ -14,6 +14,10 @@ class PieceLoader {
 
   // Starts to fetch the memory that bind_keys and load_rows will touch.
   void prefetch_rows(const PieceContent& content);
+  // Starts to fetch what that memory points to.
+  void prefetch_users(const PieceContent& content) const {
+    if (!content.operations.empty()) overlay_.prefetch_users(content.operations.front().partition_name);
+  }
   // Returns the piece's partition if it has only one, and nothing else uses that. Otherwise returns null.
   const Partition* bind_keys(PieceContent& content);
   // Creates the key that bind_keys has omitted (RequestRow::key), since the row may have changed meanwhile.

@@ -37,6 +37,7 @@ void Scheduler::run_pieces() {
     while (!arrived_.empty()) {
       auto& piece = static_cast<Piece&>(arrived_.front());
       arrived_.pop_front();
+      if (!arrived_.empty()) loader_.prefetch_users(static_cast<const Piece&>(arrived_.front()).content);
       run_piece(piece);
     }
   }

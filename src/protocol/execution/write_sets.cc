@@ -41,12 +41,18 @@ WriteSet::~WriteSet() {
 
 void WriteSet::on_settled(Durability durability) { owner.settle_set(*this, durability); }
 
+DeferredKeys::Contents WriteSet::get_contents() const {
+  Contents contents{is_resolved ? State::kResolved : State::kUnresolved};
+  TIDELINE_CHECK(Decoder(deferred_encoding.get_view()).read(contents.effects));
+  return contents;
+}
+
 void WriteSet::create_keys() {
   const ArenaBytes<WriteSet> encoding = std::move(deferred_encoding);
   Verdict verdict;
   EffectList effects;
-  TIDELINE_CHECK(decode(encoding.get_view(), verdict, effects));
-  owner.create_writes(*this, effects, verdict);
+  TIDELINE_CHECK(decode(encoding.get_view(), effects, verdict));
+  owner.create_writes(*this, effects, verdict, owner.deferred_buffers_);
 }
 
 WriteSets::~WriteSets() {
@@ -59,10 +65,10 @@ WriteSets::~WriteSets() {
 //    that is late for the earlier write would otherwise hold back the other keys, and their later writes.
 //  - The secondary rows of the request id, if their copies of the results would be too large.
 // All records are in one epoch and have the same dependencies, so all survive or none does.
-void WriteSets::install_writes(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
-                               uint64_t touched_shards, bool may_have_blocked_writes) {
-  if (exclusive_access != nullptr || (!may_have_blocked_writes && record.verdict.results.empty()))
-    return install_record(record, exclusive_access, touched_shards);
+void WriteSets::install_writes(WritesRecord& record, const KeyDeferral* key_deferral, uint64_t touched_shards,
+                               bool may_have_blocked_writes) {
+  if (key_deferral != nullptr || (!may_have_blocked_writes && record.verdict.results.empty()))
+    return install_record(record, key_deferral, touched_shards);
   const bool is_committed = record.verdict.outcome == Outcome::kCommitted;
   std::vector<Effect> blocked_writes;
   size_t secondary_row_count = 0;
@@ -106,27 +112,25 @@ bool WriteSets::follows_unresolved_write(const Effect& effect, uint64_t partitio
   return key->versions.find_blocking_write(effect.kind == EffectKind::kAdd) != nullptr;
 }
 
-void WriteSets::install_record(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
+void WriteSets::install_record(WritesRecord& record, const KeyDeferral* key_deferral,
                                uint64_t touched_shards) {
   auto set = std::make_unique<WriteSet>(*this, builder_.get_next_record_id(), record.effects.bytes.size());
   set->touched_shards = touched_shards;
   const bool is_lost = tracker_.prune_vector(record.dependencies) == Durability::kLost;
-  if (!is_lost && exclusive_access != nullptr && record.verdict.outcome == Outcome::kCommitted &&
+  if (!is_lost && key_deferral != nullptr && record.verdict.outcome == Outcome::kCommitted &&
       record.effects.bytes.size() <= kMaxSmallSetBytes) {
-    buffer_.clear();
-    append_encoded(buffer_, record.verdict, record.effects);
-    set->deferred_encoding = ArenaBytes<WriteSet>(buffer_.get_view());
-    clear_shard_buffer(buffer_);
-    set->delta_results = exclusive_access->delta_results;
-    overlay_.defer_keys(*set, *exclusive_access);
+    append_encoded(buffers_.bytes, record.effects, record.verdict);
+    set->deferred_encoding = ArenaBytes<WriteSet>(buffers_.bytes.get_view());
+    clear_shard_buffer(buffers_.bytes);
+    overlay_.get_deferred_keys().add_user(*set, *key_deferral);
   } else if (!is_lost) {
-    create_writes(*set, record.effects, record.verdict);
+    create_writes(*set, record.effects, record.verdict, buffers_);
   }
   if (!set->is_deferred() && set->writes.empty()) {
     if (record.prepare != 0) builder_.append_record(CloseRecord{record.prepare});
   } else if (is_confirmed_with_epoch(record) && can_resolve(*set)) {
     resolve_set(*set);
-    builder_.append_record(ResolvedWritesRecord{record.verdict, record.effects, set->delta_results});
+    builder_.append_record(ResolvedWritesRecord{record.verdict, record.effects, set->deferral.delta_results});
     resolved_.push_back({builder_.get_index(), std::move(set)});
   } else {
     if (record.prepare != 0) record.effects = {};
@@ -141,35 +145,36 @@ bool WriteSets::is_confirmed_with_epoch(const WritesRecord& record) const {
          });
 }
 
-void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict) {
+void WriteSets::create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict,
+                              RowBuffers& buffers) {
   set.writes.reserve(effects.count);
-  buffer_.clear();
+  ByteBuffer& buffer = buffers.bytes;
   const bool is_large = effects.bytes.size() > kMaxSmallSetBytes;
   // Up to two primary request rows have the results.
-  if (is_large) buffer_.reserve_tail(effects.bytes.size() + 2 * verdict.results.size() + kMaxSmallSetBytes);
-  const int64_t* delta_result = set.delta_results.data();
-  TIDELINE_CHECK(row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
+  if (is_large) buffer.reserve_tail(effects.bytes.size() + 2 * verdict.results.size() + kMaxSmallSetBytes);
+  const int64_t* delta_result = set.deferral.delta_results.data();
+  TIDELINE_CHECK(buffers.expander.visit_rows(effects, verdict, [&](const Row& row) {
     Write& write = set.writes.emplace_back();
     write.source = &set;
     write.value = set.is_resolved && row.is_delta ? Value::make_integer(*delta_result++) : row.value;
     write.is_delta = row.is_delta;
     write.is_resolved = set.is_resolved;
     overlay_.add_write_lazily(row.key, write);
-    buffer_.append_bytes(row.value.bytes);
-    if (write.is_unindexed_request) buffer_.append_bytes(row.key.item);
+    buffer.append_bytes(row.value.bytes);
+    if (write.is_unindexed_request) buffer.append_bytes(row.key.item);
   }));
   // The log has the results once, but each request row has a copy.
-  const size_t value_bytes = buffer_.get_view().size();
+  const size_t value_bytes = buffer.get_view().size();
   const size_t copied_bytes =
       value_bytes - std::min(value_bytes, effects.bytes.size() + verdict.results.size());
   set.memory_bytes += static_cast<uint32_t>(copied_bytes);
   memory_bytes_ += copied_bytes;
   if (is_large) {
-    set.large_value_bytes = std::make_unique<ByteBuffer>(std::move(buffer_));
+    set.large_value_bytes = std::make_unique<ByteBuffer>(std::move(buffer));
   } else {
-    set.value_bytes = ArenaBytes<WriteSet>(buffer_.get_view());
+    set.value_bytes = ArenaBytes<WriteSet>(buffer.get_view());
   }
-  clear_shard_buffer(buffer_);
+  clear_shard_buffer(buffer);
   const char* bytes = (is_large ? set.large_value_bytes->get_view() : set.value_bytes.get_view()).data();
   for (Write& write : set.writes) {
     write.value.bytes = {bytes, write.value.bytes.size()};
@@ -191,7 +196,7 @@ void WriteSets::await_durability(std::unique_ptr<WriteSet> set, const Dependency
 
 void WriteSets::restore_record(RecordId id, const WritesRecord& record) {
   auto set = std::make_unique<WriteSet>(*this, id, record.effects.bytes.size());
-  create_writes(*set, record.effects, record.verdict);
+  create_writes(*set, record.effects, record.verdict, buffers_);
   await_durability(std::move(set), record.dependencies);
 }
 
@@ -251,13 +256,14 @@ void WriteSets::resolve_set(WriteSet& set) {
   // Its own later writes must not queue it again.
   set.is_confirmed = false;
   set.is_resolved = true;
-  if (!set.is_deferred()) set.delta_results.clear();
+  if (set.is_deferred()) return overlay_.get_deferred_keys().record_resolution(set);
+  set.deferral.delta_results.clear();
   for (Write& write : set.writes) {
     write.is_resolved = true;
     if (write.is_unindexed) continue;
     Key& key = *write.key;
     const Value& base = key.versions.resolve_write(write);
-    if (write.is_delta) set.delta_results.push_back(base.integer);
+    if (write.is_delta) set.deferral.delta_results.push_back(base.integer);
     queue_successors(key, !write.is_delta);
     overlay_.notify_waiters(key);
   }
@@ -282,7 +288,7 @@ void WriteSets::resolve_queued_sets() {
     queued_.pop_front();
     if (can_resolve(set)) {
       resolve_set(set);
-      builder_.append_record(ResolveRecord{set.record, set.delta_results});
+      builder_.append_record(ResolveRecord{set.record, set.deferral.delta_results});
       --unresolved_count_;
       unresolved_bytes_ -= set.unresolved_bytes;
       resolved_.push_back({builder_.get_index(), std::unique_ptr<WriteSet>(&set)});

@@ -17,11 +17,12 @@ namespace tideline {
 
 class WriteSets;
 
-// The writes of one transaction on one shard.
+// The writes of one transaction on one shard. Once it is resolved, it has deferral.delta_results in any case.
 struct WriteSet final : WriteSource, ListHook<WriteSet>, DeferredKeys, ArenaAllocated<WriteSet> {
   WriteSet(WriteSets& owner, RecordId record, size_t effect_bytes);
   ~WriteSet() override;
   void on_settled(Durability durability) override;
+  Contents get_contents() const override;
   void create_keys() override;
 
   WriteSets& owner;
@@ -31,10 +32,8 @@ struct WriteSet final : WriteSource, ListHook<WriteSet>, DeferredKeys, ArenaAllo
   ArenaBytes<WriteSet> value_bytes;
   // Replaces value_bytes in a large set.
   std::unique_ptr<ByteBuffer> large_value_bytes;
-  // While the keys are deferred, the encoded verdict and effects from which create_keys makes `writes`.
+  // While the keys are deferred, the encoded effects and verdict from which create_keys makes `writes`.
   ArenaBytes<WriteSet> deferred_encoding;
-  // Set once it is resolved, and while the keys are deferred.
-  DeltaResults delta_results;
   uint32_t memory_bytes;
   // Its part of WriteSets::get_unresolved_bytes. memory_bytes grows if deferred keys are created.
   uint32_t unresolved_bytes = 0;
@@ -55,10 +54,10 @@ class WriteSets {
   ~WriteSets();
 
   // Logs and installs the rows of `record`, which always has its effects. If there are none or they are
-  // already lost, it only closes record.prepare. `exclusive_access` may be null. `may_have_blocked_writes` is
+  // already lost, it only closes record.prepare. `key_deferral` may be null. `may_have_blocked_writes` is
   // Evaluation::has_blocked_writes, if that is current.
-  void install_writes(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
-                      uint64_t touched_shards, bool may_have_blocked_writes = true);
+  void install_writes(WritesRecord& record, const KeyDeferral* key_deferral, uint64_t touched_shards,
+                      bool may_have_blocked_writes = true);
   // For a new leader: installs an open record, and a row that is resolved in an epoch that is not applied.
   void restore_record(RecordId id, const WritesRecord& record);
   void restore_resolved_row(const RowKey& key, const Value& value, EpochIndex resolved_index);
@@ -82,18 +81,22 @@ class WriteSets {
     std::unique_ptr<WriteSet> set;
   };
 
+  struct RowBuffers {
+    RowExpander expander;
+    ByteBuffer bytes;
+  };
+
   // True if `effect` is a write that could not resolve before the present writes of its key.
   bool follows_unresolved_write(const Effect& effect, uint64_t partition_hash);
-  void install_record(WritesRecord& record, const ExclusivePartitionAccess* exclusive_access,
-                      uint64_t touched_shards);
+  void install_record(WritesRecord& record, const KeyDeferral* key_deferral, uint64_t touched_shards);
   // Adds the rows to the overlay.
-  void create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict);
+  void create_writes(WriteSet& set, const EffectList& effects, const Verdict& verdict, RowBuffers& buffers);
   void await_durability(std::unique_ptr<WriteSet> set, const DependencyVector& dependencies);
   bool is_confirmed_with_epoch(const WritesRecord& record) const;
   void settle_set(WriteSet& set, Durability durability);
   void roll_back(WriteSet& set);
   bool can_resolve(WriteSet& set);
-  // Moves the writes into the bases of their keys. The caller logs set.delta_results in the open epoch.
+  // Moves the writes into the bases of their keys. The caller logs the delta results in the open epoch.
   void resolve_set(WriteSet& set);
   // Queues the confirmed sets that may have waited for a write of `key`.
   void queue_successors(Key& key, bool include_all_deltas);
@@ -103,8 +106,9 @@ class WriteSets {
   Counters& counters_;
   Overlay& overlay_;
   EpochBuilder& builder_;
-  RowExpander row_expander_;
-  ByteBuffer buffer_;
+  RowBuffers buffers_;
+  // Adding the rows of one set can create the keys of deferred ones, which use these.
+  RowBuffers deferred_buffers_;
   size_t memory_bytes_ = 0;
   // Owns the sets that wait for their dependencies, or for an earlier write of one of their keys.
   IntrusiveList<WriteSet, WriteSet> unresolved_;
