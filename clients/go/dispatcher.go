@@ -120,6 +120,10 @@ func (d *dispatcher) resendDelayedRequests(now time.Duration) {
 			continue
 		}
 		isRefused := r.lastFailure.GetAbortReason() == pb.AbortReason_OVERLOADED
+		if isRefused && now >= r.sendTime && isResendLate(r, now) {
+			d.interruptRequest(r, "the cluster is overloaded, and a resend could not be confirmed before the timeout", context.DeadlineExceeded)
+			continue
+		}
 		if now < r.sendTime || isRefused && !d.resendPacer.permitResend(inFlightCount) {
 			d.delayedRequests = append(d.delayedRequests, r)
 			continue

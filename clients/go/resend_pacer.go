@@ -1,5 +1,7 @@
 package tideline
 
+import "time"
+
 const (
 	// So few requests are no backlog.
 	maxExemptRequestCount = 256
@@ -10,6 +12,11 @@ const (
 
 // A resendPacer permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity.
 type resendPacer struct{ credit int }
+
+// isResendLate returns whether r has had no effect, and a resend would probably execute but time out.
+func isResendLate(r *request, now time.Duration) bool {
+	return r.abortCount == r.sendCount && r.deadline-now < minDuration(time.Second, (r.deadline-r.startTime)/4)
+}
 
 func (p *resendPacer) recordConfirmation() {
 	if p.credit < maxResendCredit {

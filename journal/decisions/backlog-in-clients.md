@@ -28,6 +28,9 @@ A client with fewer than 256 requests in flight needs no credit, or one without 
 
 The cost: in a lasting overload, the first `resend_budget` refusals reach their caller at the timeout instead of at once, and the backlog is worked off after the overload.
 
+The first version resent the oldest request first, however little time it had left. With `merchant` at two to three times its capacity and a timeout of 4 s, 220,000 to 340,000 requests then executed, timed out
+in flight and ended as unknown. So a request without effect now ends as refused once less than a second, or a quarter of its timeout, remains.
+
 ## A silent node
 
 A machine that loses power closes no connection, so its clients waited a whole `failover_timeout`. Halving the default would start probes after 167 ms, which a healthy cross-region payment takes.

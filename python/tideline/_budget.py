@@ -47,6 +47,14 @@ class ResendPacer:
         self._requests.discard(request)
         self._due_requests.pop(request, None)
 
+    def find_late_request(self, now: float) -> Request | None:
+        """Return the next request if it has had no effect, and a resend would execute but time out."""
+        request = next(iter(self._due_requests), None)
+        if request is None or request.counts.abort_count < request.counts.send_count:
+            return None
+        deadline = request.submission.deadline
+        return request if deadline - now < min(1.0, (deadline - request.first_send_time) / 4) else None
+
     def take_request(self, unfinished_count: int) -> Request | None:
         """Return a request that may be resent now."""
         in_flight_count = unfinished_count - len(self._requests)

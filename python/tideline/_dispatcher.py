@@ -24,6 +24,7 @@ _MAX_BATCH_BYTES = 1 << 20
 # The limit of a node.
 _MAX_BATCH_REQUEST_COUNT = 65_536
 _MIN_EXPIRY_INTERVAL = 0.02
+_LATE_RESEND_MESSAGE = "the cluster is overloaded, and a resend could not be confirmed before the timeout"
 _EXECUTED_OUTCOMES = (proto.COMMITTED, proto.REJECTED)
 _PINNED_KINDS = (RequestKind.PINNED_READ, RequestKind.PIN_RENEWAL)
 
@@ -177,8 +178,13 @@ class Dispatcher:
             asyncio.get_running_loop().call_soon(self.send_queued_requests)
 
     def _queue_paced_requests(self) -> None:
-        while (request := self._resend_pacer.take_request(len(self._active_requests))) is not None:
-            self._queue_request(request)
+        while True:
+            if (request := self._resend_pacer.find_late_request(time.monotonic())) is not None:
+                self._end_unsettled(request, _LATE_RESEND_MESSAGE)
+            elif (request := self._resend_pacer.take_request(len(self._active_requests))) is not None:
+                self._queue_request(request)
+            else:
+                return
 
     def _end_backoff(self, request: Request) -> None:
         if request not in self._active_requests:

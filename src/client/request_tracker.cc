@@ -82,6 +82,12 @@ void RequestTracker::queue_paced_requests(Clock::time_point now) {
     const auto [send_time, tag] = paced_sends_.top();
     Request* request = find_request(tag);
     if (request == nullptr) continue;
+    if (send_time <= now && request->counts.abort_count == request->counts.send_count &&
+        now > ResendPacer::get_last_resend_time(request->first_send_time, request->deadline)) {
+      end_unsettled(*request,
+                    "the cluster is overloaded, and a resend could not be confirmed before the timeout");
+      continue;
+    }
     if (send_time > now) next_paced_time_ = send_time;
     if (send_time > now || !resend_pacer_.permit_resend(active_count_ - paced_count_)) return;
     request->is_paced = false;

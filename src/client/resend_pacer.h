@@ -5,12 +5,20 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "client/clock.h"
+
 namespace tideline::client {
 
 class ResendPacer {
  public:
   // So few requests are no backlog.
   static constexpr size_t kMaxExemptRequestCount = 256;
+
+  // A later resend would probably execute but time out, which turns a certain failure into an unknown
+  // outcome.
+  static Clock::time_point get_last_resend_time(Clock::time_point start_time, Clock::time_point deadline) {
+    return deadline - std::min<Clock::duration>(std::chrono::seconds(1), (deadline - start_time) / 4);
+  }
 
   void record_confirmation() { credit_ = std::min(credit_ + 1, kMaxCredit); }
   void record_refusal() { credit_ = std::max(credit_ - kRefusalCost, -kMaxCredit); }

@@ -171,6 +171,14 @@ def test_refused_request_waits_for_confirmations(client, start_node):
     assert (refused_call.wait_for_result().outcome, len(node.sends)) == ("committed", 365)
 
 
+def test_refused_request_is_not_resent_just_before_its_deadline(client, start_node):
+    node = start_node([COMMITTED], [make_refusal(4100)], [COMMITTED])
+    client.connect(node, timeout_ms=5000)
+    # The first request opens the connection.
+    client.commit(DEPOSIT)
+    assert (client.execute(DEPOSIT).outcome, len(node.sends)) == ("aborted", 2)
+
+
 def test_node_may_resend_until_shortly_before_the_deadline(client, start_node):
     node = start_node([make_refusal(100)], [COMMITTED])
     client.connect(node)

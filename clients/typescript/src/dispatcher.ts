@@ -3,7 +3,7 @@ import { Writer } from "protobufjs/minimal";
 import { api } from "./api";
 import { type Endpoint, type EndpointSet, IDLE_TIMEOUTS, isProbeTag } from "./endpoints";
 import type { Request } from "./request";
-import { MAX_EXEMPT_REQUEST_COUNT, ResendPacer } from "./resend_pacer";
+import { isResendLate, MAX_EXEMPT_REQUEST_COUNT, ResendPacer } from "./resend_pacer";
 import { decodeAnswer, decodeBytes, EMPTY_BYTES, isExecuted, type Result, type SnapshotResult } from "./result";
 
 const { AbortReason, Outcome } = api;
@@ -165,6 +165,11 @@ export class Dispatcher {
 
   #resendRequest(request: Request, now: number): void {
     const reason = request.lastFailure?.abortReason;
+    if (reason === AbortReason.OVERLOADED && isResendLate(request, now)) {
+      const message = "the cluster is overloaded, and a resend could not be confirmed before the timeout";
+      this.interruptRequest(request, message);
+      return;
+    }
     const inFlightCount = this.#requests.size - this.#delayedRequests.size;
     if (reason === AbortReason.OVERLOADED && !this.#resendPacer.permitResend(inFlightCount)) return;
     this.#delayedRequests.delete(request);

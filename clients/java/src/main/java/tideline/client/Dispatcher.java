@@ -171,6 +171,10 @@ final class Dispatcher {
 
   private void resendRequest(Request request, double now) {
     AbortReason reason = request.lastAnswer == null ? null : request.lastAnswer.getAbortReason();
+    if (reason == AbortReason.OVERLOADED && ResendPacer.isResendLate(request, now)) {
+      interruptRequest(request, "the cluster is overloaded, and a resend could not be confirmed before the timeout");
+      return;
+    }
     if (reason == AbortReason.OVERLOADED && !resendPacer.permitResend(requests.size() - delayedRequests.size()))
       return;
     delayedRequests.remove(request);

@@ -11,6 +11,12 @@ final class ResendPacer {
 
   private int credit = MAX_CREDIT;
 
+  /** Returns whether the request has had no effect, and a resend would probably execute but time out. */
+  static boolean isResendLate(Request request, double now) {
+    return request.abortCount == request.sendCount
+        && request.deadline - now < Math.min(1000, (request.deadline - request.startTime) / 4);
+  }
+
   void recordConfirmation() {
     credit = Math.min(credit + 1, MAX_CREDIT);
   }
