@@ -27,6 +27,8 @@ struct MemoryBudget {
   size_t open_tables = total / 100 * 5;
   size_t log_queue = total / 100 * 3;
   size_t log_index = total / 100 * 2;
+  // The part of `row_caches` that tables of small items may take.
+  size_t resident_tables = row_caches / 5 * 2;
   // What the node may keep between sorts.
   size_t retained_sort_memory = total / 20;
   // Store threads wait while the results that no worker has taken exceed this.

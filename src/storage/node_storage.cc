@@ -142,6 +142,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_retained_version_bytes", "Memory kept only for reads at earlier clocks.",
         context_.retention.get_bytes());
     add("store_row_cache_bytes", "Memory of the row caches.", store.row_cache_bytes);
+    add("store_resident_table_bytes", "Memory of the tables of small items that are kept in memory.",
+        store.resident_table_bytes);
     add("store_filter_bytes", "Memory of the Bloom filters.", store.filter_bytes);
     add("store_open_table_bytes", "Estimated memory of the open tables.", store.open_table_bytes);
     add("storage_scrub_passes_total", "Completed passes that verified all files.",

@@ -247,12 +247,14 @@ TEST_F(StoreTest, OnlyARequestIdAfterAllStoredOnesIsTakenAsAbsent) {
 }
 
 TEST_F(StoreTest, ABackgroundReadFillsTheCache) {
-  node_.put_bytes("p", "a", "value");
+  // Too large for a resident table.
+  const std::string value = make_random_bytes(2000, 1);
+  node_.put_bytes("p", "a", value);
   node_.save_checkpoint(1);
   restart_node();
   EXPECT_EQ(node_.get_store().read_cached(make_key("p", "a")), std::nullopt);
   node_.read_row(make_key("p", "a"));
-  EXPECT_EQ(node_.get_store().read_cached(make_key("p", "a")), Value::make_bytes("value"));
+  EXPECT_EQ(node_.get_store().read_cached(make_key("p", "a")), Value::make_bytes(value));
 }
 
 TEST_F(StoreTest, ABackgroundReadDoesNotCacheAValueThatWasOverwrittenMeanwhile) {

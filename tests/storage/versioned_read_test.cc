@@ -375,7 +375,8 @@ TEST_F(VersionedReadTest, RetainedBuffersYieldToWritesAndDisplaceNoCachedRow) {
   const MemoryBudget budget(MemoryBudget::kMinTotalBytes);
   node_.get_store().set_serving(true);
   for (int index = 0; index < 200'000; ++index) {
-    put_value(std::to_string(index), "a", Value::make_integer(index), 1);
+    // The row fits a slot of the cache, but is too large for a resident table, which would displace rows.
+    put_value(make_random_bytes(44, index), "a", Value::make_integer(index), 1);
     if (index % 10'000 == 0) save_checkpoint();
   }
   const double cache_bytes = node_.get_statistic("store_row_cache_bytes");

@@ -39,6 +39,7 @@ struct StoreCounters {
   std::atomic<size_t> open_table_count = 0;
   std::atomic<size_t> open_table_bytes = 0;
   std::atomic<size_t> row_cache_bytes = 0;
+  std::atomic<size_t> resident_table_bytes = 0;
   std::atomic<size_t> filter_bytes = 0;
   std::atomic<size_t> serving_store_count = 0;
   // The sum of get_filter_weight over the stores.
@@ -58,8 +59,14 @@ struct StoreContext {
   void stop_threads();
   // The memory for the row cache of one serving store.
   size_t get_row_cache_share() const {
-    return (budget.row_caches - std::min(retention.get_bytes_taken_from_caches(), budget.row_caches)) /
+    const size_t taken_bytes = retention.get_bytes_taken_from_caches() +
+                               counters.resident_table_bytes.load(std::memory_order_relaxed);
+    return (budget.row_caches - std::min(taken_bytes, budget.row_caches)) /
            std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
+  }
+  // The memory for further ResidentTables.
+  size_t get_available_resident_bytes() const {
+    return budget.resident_tables - std::min(counters.resident_table_bytes.load(), budget.resident_tables);
   }
   // The memory for the filters of one store.
   size_t get_filter_share(StoreReadMode mode) const {

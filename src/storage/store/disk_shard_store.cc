@@ -33,6 +33,7 @@ DiskShardStore::DiskShardStore(StoreContext& context, const Path& directory, siz
                   if (std::exchange(durable_checkpoint_, version.checkpoint) != version.checkpoint) {
                     hooks_.on_durable_version(version);
                   }
+                  resident_items_.request_load();
                   post_to_worker([] {});
                 }),
       view_(std::make_shared<const StoreView>(StoreView{{}, versions_.get_version()})),
@@ -121,8 +122,12 @@ std::optional<Value> DiskShardStore::read_cached(const RowKey& key) {
     if (!search.is_complete) return std::nullopt;
     if (search.row != nullptr) return decode_value(search.row->get_value());
   }
-  if (view_->version->may_contain_key(tree, stored_key, hash_bytes(stored_key))) return std::nullopt;
-  return Value{};
+  const MemoryLookup lookup = resident_items_.find_value(*view_->version, tree, stored_key);
+  if (!lookup.is_complete) return std::nullopt;
+  const Value value = decode_value(lookup.value);
+  if (tree == kItemTree && value.is_present())
+    cache_->add_row(key, hash_keyed(stored_key), stored_key, lookup.value);
+  return value;
 }
 
 void DiskShardStore::start_read(ReadId id, const RowKey& key) {
@@ -296,6 +301,7 @@ void DiskShardStore::delay_chunk_event() {
 
 void DiskShardStore::poll_events(std::vector<StoreEvent>& events) {
   read_executor_.submit_reads();
+  resident_items_.request_first_load();
   if (has_updates_.load(std::memory_order_acquire)) drain_inbox(events);
   if (cache_) cache_->update_capacity();
   versioned_reader_.release_expired_versions();

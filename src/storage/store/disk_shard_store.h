@@ -11,6 +11,7 @@
 #include "storage/store/disk_versioned_reader.h"
 #include "storage/store/item_cache.h"
 #include "storage/store/read_executor.h"
+#include "storage/store/resident_items.h"
 #include "storage/store/snapshot_receiver.h"
 #include "storage/store/snapshot_sender.h"
 
@@ -97,6 +98,7 @@ class DiskShardStore final : public ShardStore {
   VersionSet versions_;
   // The checkpoint of the last published Version. versions_ serializes its uses.
   std::shared_ptr<const Checkpoint> durable_checkpoint_ = versions_.get_version()->checkpoint;
+  ResidentItems resident_items_{context_, versions_};
 
   // These belong to the worker.
   std::shared_ptr<const StoreView> view_;

@@ -35,6 +35,11 @@ class ItemCache {
   void write_row(const RowKey& key, const BufferedRow& row);
   void apply_pending_writes();
 
+  // Caches the latest `value` of `key`, which find_value has just missed.
+  void add_row(const RowKey& key, uint64_t hash, std::string_view stored_key, std::string_view value) {
+    item_sizes_[key.item.size() % kItemSizeClassCount] = true;
+    cache_.put_row(hash, stored_key, value);
+  }
   // Announces a background read, whose `fill_id` is never reused. Its result is cached unless the key is
   // written first.
   void start_fill(uint64_t fill_id, const RowKey& key, std::string_view stored_key);

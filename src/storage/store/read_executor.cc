@@ -1,11 +1,28 @@
 #include "storage/store/read_executor.h"
 
+#include "storage/store/page_prefetch.h"
 #include "storage/store/pinned_rows.h"
 
 namespace tideline {
 namespace {
 
 constexpr size_t kMaxBatchResultBytes = size_t{1} << 20;
+
+// The thread then waits for the disk about once, instead of once per read.
+void prefetch_point_reads(std::span<const QueuedRead> reads) {
+  std::vector<UpcomingRead> upcoming_reads;
+  for (const QueuedRead& read : reads) {
+    if (*read.is_cancelled) continue;
+    const auto add_read = [&](Tree tree, std::string_view key) {
+      upcoming_reads.push_back({read.view->version.get(), {tree, key, hash_bytes(key)}});
+    };
+    if (const auto* point_read = std::get_if<PointRead>(&read.operation))
+      add_read(point_read->tree, point_read->key);
+    if (const auto* versioned_read = std::get_if<VersionedRead>(&read.operation))
+      add_read(kItemTree, versioned_read->key);
+  }
+  prefetch_pages(upcoming_reads);
+}
 
 }  // namespace
 
@@ -48,6 +65,7 @@ void ReadExecutor::post_batches(std::vector<QueuedRead>& reads, size_t tier_inde
 
 void ReadExecutor::run_batch(std::vector<QueuedRead>& reads, size_t tier_index) {
   context_.completed_reads.wait_for_capacity();
+  if (tier_index == kPointReadTierIndex) prefetch_point_reads(reads);
   std::vector<QueuedRead> finished_reads;
   std::vector<QueuedRead> postponed_reads;
   std::vector<QueuedRead> expensive_scans;

@@ -2,6 +2,7 @@
 
 #include "storage/io/checksum.h"
 #include "storage/io/direct_reader.h"
+#include "storage/table/resident_table.h"
 
 namespace tideline {
 
@@ -27,6 +28,7 @@ Table::~Table() {
   }
   context_.counters.table_bytes -= info_.size;
   // The last reference may be a worker's, which must not wait for the disk.
+  if (resident_table_owner_) context_.release_in_background(std::move(resident_table_owner_));
   if (is_obsolete_) {
     context_.removal_pool.post_task([path = path_, file = std::move(file_)] { remove_file_gradually(path); });
   }
@@ -54,15 +56,24 @@ std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
 }
 
 std::shared_ptr<const BloomFilter> Table::read_filter() const {
-  const std::string bytes = open_file(/*should_keep_open=*/false)->read_filter_bytes();
-  if (bytes.size() != info_.filter_size || !BloomFilter::is_valid_size(info_.filter_size)) {
-    throw_corruption(path_, "invalid filter in {}");
-  }
+  const std::string bytes = open_file(/*should_keep_open=*/false)->read_filter_bytes(info_.filter_size);
   context_.counters.filter_bytes += info_.filter_size;
   return {new BloomFilter(bytes), [&total_bytes = context_.counters.filter_bytes](const BloomFilter* filter) {
             total_bytes -= filter->get_bytes().size();
             delete filter;
           }};
+}
+
+void Table::load_resident_table() {
+  TIDELINE_CHECK(!has_tried_loading_.exchange(true));
+  try {
+    resident_table_owner_ =
+        std::make_shared<const ResidentTable>(context_, *open_file(/*should_keep_open=*/false), info_);
+  } catch (const StorageError&) {
+    // The table stays on the disk. A read that needs it, or the scrubber, reports the error.
+    return;
+  }
+  resident_table_.store(resident_table_owner_.get(), std::memory_order_release);
 }
 
 void Table::verify_checksum(absl::FunctionRef<void(size_t)> on_read) const {

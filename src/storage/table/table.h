@@ -11,6 +11,8 @@
 
 namespace tideline {
 
+class ResidentTable;
+
 Path get_table_path(const Path& directory, uint64_t file_id);
 // Throws corruption unless the file of `info` is in `directory` and has its size.
 void check_table_size(const Path& directory, const TableInfo& info);
@@ -35,11 +37,20 @@ class Table {
   // of each read to `on_read`.
   void verify_checksum(absl::FunctionRef<void(size_t)> on_read) const;
 
+  // Keeps the rows in memory for the rest of the object's life. It may be called once.
+  void load_resident_table();
+  bool has_tried_loading() const { return has_tried_loading_; }
+  // Null until load_resident_table has succeeded.
+  const ResidentTable* get_resident_table() const { return resident_table_.load(std::memory_order_acquire); }
+
  private:
   StoreContext& context_;
   const Path path_;
   const TableInfo info_;
   std::atomic<bool> is_obsolete_ = false;
+  std::atomic<bool> has_tried_loading_ = false;
+  std::shared_ptr<const ResidentTable> resident_table_owner_;
+  std::atomic<const ResidentTable*> resident_table_ = nullptr;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const TableFile> file_;
 };

@@ -1,6 +1,7 @@
 #include "storage/table/table_cursor.h"
 
 #include "storage/table/column_page.h"
+#include "storage/table/row_page.h"
 
 namespace tideline {
 namespace {
@@ -23,8 +24,8 @@ class PageReader {
   bool load_next_page() {
     while (!tables_.empty()) {
       if (!pages_) pages_.emplace(open_file(), range_, is_sequential_);
-      if (const std::optional<BlockContent> page = pages_->read_next_page()) {
-        open_page(*page);
+      if (pages_->advance_page()) {
+        open_page(pages_->read_page());
         return true;
       }
       pages_.reset();
@@ -47,31 +48,15 @@ class PageReader {
   // Reads a sequence of rows in ascending order, and returns false at its end. `key` is valid until the next
   // call, and `value` until the next page.
   bool read_row(std::string_view& key, std::string_view& value) {
-    if (rows_.is_empty()) return false;
-    uint16_t shared_size = 0;
-    std::string_view suffix;
-    Value parsed_value;
-    // A local copy stays in registers.
-    Decoder decoder = rows_;
-    const bool is_valid_key = decoder.read(shared_size, suffix) && shared_size <= key_size_;
-    value = decoder.get_remainder();
-    if (!is_valid_key || !decoder.read(parsed_value)) throw_invalid_page();
-    value.remove_suffix(decoder.get_remainder().size());
-    rows_ = decoder;
-    key_size_ = shared_size + suffix.size();
-    if (key_size_ > key_buffer_.size()) key_buffer_.resize(2 * key_size_);
-    std::memcpy(key_buffer_.data() + shared_size, suffix.data(), suffix.size());
-    key = {key_buffer_.data(), key_size_};
+    if (!rows_.has_row()) return false;
+    if (!rows_.read_row(key, value)) throw_invalid_page();
     return true;
   }
 
  private:
-  static constexpr size_t kInlineKeyBytes = 96;
-
   void open_page(const BlockContent& page) {
     has_columns_ = page.codec == BlockCodec::kColumns;
-    rows_ = Decoder(has_columns_ ? "" : page.bytes);
-    key_size_ = 0;
+    rows_.open_page(has_columns_ ? "" : page.bytes);
     if (!has_columns_) return;
     if (!columns_) columns_ = std::make_unique_for_overwrite<ColumnPageReader>();
     if (!columns_->open_page(page.bytes)) throw_invalid_page();
@@ -89,9 +74,7 @@ class PageReader {
   std::optional<PageSource> pages_;
   bool has_columns_ = false;
   std::unique_ptr<ColumnPageReader> columns_;
-  Decoder rows_{""};
-  absl::InlinedVector<char, kInlineKeyBytes> key_buffer_ = decltype(key_buffer_)(kInlineKeyBytes);
-  size_t key_size_ = 0;
+  RowPageReader rows_;
 };
 
 class TableCursor : public RowCursor {

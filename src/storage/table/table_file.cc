@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "storage/table/bloom_filter.h"
+
 namespace tideline {
 namespace {
 
@@ -67,10 +69,36 @@ void TableFile::read_root() {
 
 void TableFile::throw_invalid_index() const { throw_corruption(path_, "invalid index in {}"); }
 
-std::string TableFile::read_filter_bytes() const {
+std::string TableFile::read_filter_bytes(size_t expected_size) const {
   DirectReader reader(context_.file_system, path_, 0);
   BlockBuffer buffer;
-  return std::string(read_block(root_.filter, &reader, buffer).bytes);
+  const std::string_view bytes = read_block(root_.filter, &reader, buffer).bytes;
+  if (bytes.size() != expected_size || !BloomFilter::is_valid_size(expected_size))
+    throw_corruption(path_, "invalid filter in {}");
+  return std::string(bytes);
+}
+
+const IndexBlockEntry& TableFile::find_index_block(std::string_view key) const {
+  return std::partition_point(root_.index_blocks.begin() + 1, root_.index_blocks.end(),
+                              [key](const IndexBlockEntry& entry) { return entry.separator <= key; })[-1];
+}
+
+void TableFile::prefetch_extent(const BlockExtent& extent) const {
+  check_extent(extent);
+  std::optional<File> temporary_file;
+  (file_ ? *file_ : open_descriptor(temporary_file))
+      .advise_access(POSIX_FADV_WILLNEED, extent.offset, extent.size);
+}
+
+void TableFile::prefetch_index_block(std::string_view key) const {
+  if (!index_.empty()) return;
+  const BlockExtent& extent = find_index_block(key).extent;
+  prefetch_extent({root_.index.offset + extent.offset, extent.size});
+}
+
+void TableFile::prefetch_page(std::string_view key) const {
+  const KeyRange range{.begin = std::string(key)};
+  prefetch_extent(PageSource(*this, range, /*is_sequential=*/false).get_page().extent);
 }
 
 size_t TableFile::get_memory_bytes() const {
@@ -85,6 +113,12 @@ void TableFile::check_extent(const BlockExtent& extent) const {
 
 BlockContent TableFile::read_block(const BlockExtent& extent, DirectReader* direct_reader,
                                    BlockBuffer& buffer) const {
+  return decode_block(read_extent(extent, direct_reader, buffer), path_, buffer.decompressed_bytes,
+                      {table_id_, extent.offset});
+}
+
+std::string_view TableFile::read_extent(const BlockExtent& extent, DirectReader* direct_reader,
+                                        BlockBuffer& buffer) const {
   check_extent(extent);
   std::string_view block;
   if (direct_reader != nullptr) {
@@ -95,7 +129,7 @@ BlockContent TableFile::read_block(const BlockExtent& extent, DirectReader* dire
     const File& file = file_ ? *file_ : open_descriptor(temporary_file);
     block = file.read_into(buffer.stored_bytes.reserve_tail(extent.size), extent.size, extent.offset);
   }
-  return decode_block(block, path_, buffer.decompressed_bytes, {table_id_, extent.offset});
+  return block;
 }
 
 void TableFile::read_item_summary() {
@@ -127,12 +161,18 @@ PageSource::PageSource(const TableFile& file, const KeyRange& range, bool is_seq
   page_index_ = find_first_index(pages_, range);
 }
 
-std::optional<BlockContent> PageSource::read_next_page() {
-  if (std::exchange(is_started_, true) && !(range_.is_reverse ? move_backward() : move_forward())) {
-    return std::nullopt;
-  }
-  return file_.read_block(pages_[page_index_].extent, direct_reader_ ? &*direct_reader_ : nullptr,
-                          page_buffer_);
+bool PageSource::advance_page() {
+  return !std::exchange(is_started_, true) || (range_.is_reverse ? move_backward() : move_forward());
+}
+
+BlockContent PageSource::read_page() {
+  return file_.read_block(get_page().extent, get_direct_reader(), page_buffer_);
+}
+
+StoredBlock PageSource::read_stored_page() {
+  const BlockExtent& extent = get_page().extent;
+  return verify_block(file_.read_extent(extent, get_direct_reader(), page_buffer_), file_.path_,
+                      {file_.table_id_, extent.offset});
 }
 
 void PageSource::load_index_block(size_t block_index) {

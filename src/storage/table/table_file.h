@@ -28,7 +28,14 @@ class TableFile {
   // other thread may use the object yet.
   void close_descriptor() { file_.reset(); }
 
-  std::string read_filter_bytes() const;
+  // Throws corruption unless they are a BloomFilter of `expected_size` bytes.
+  std::string read_filter_bytes(size_t expected_size) const;
+  // These two start to read, into the page cache, what a look-up of `key` needs. The second waits for the
+  // index block.
+  void prefetch_index_block(std::string_view key) const;
+  void prefetch_page(std::string_view key) const;
+  // The size of all pages, which start the file.
+  uint64_t get_page_bytes() const { return root_.index.offset; }
   // Returns null if the table has none.
   const ItemSummary* get_item_summary() const {
     return item_summary_.intervals.empty() ? nullptr : &item_summary_;
@@ -41,9 +48,13 @@ class TableFile {
   const File& open_descriptor(std::optional<File>& file) const;
   [[noreturn]] void throw_invalid_index() const;
   void check_extent(const BlockExtent& extent) const;
-  // Reads through `direct_reader`, or through the page cache if it is null. The result is valid until the
-  // next use of that reader or of `buffer`.
+  // These two read through `direct_reader`, or through the page cache if it is null. The result is valid
+  // until the next use of that reader or of `buffer`.
   BlockContent read_block(const BlockExtent& extent, DirectReader* direct_reader, BlockBuffer& buffer) const;
+  std::string_view read_extent(const BlockExtent& extent, DirectReader* direct_reader,
+                               BlockBuffer& buffer) const;
+  void prefetch_extent(const BlockExtent& extent) const;
+  const IndexBlockEntry& find_index_block(std::string_view key) const;
   void read_root();
   void read_item_summary();
   std::string_view read_index_block(const BlockExtent& extent, BlockBuffer& buffer) const;
@@ -64,18 +75,23 @@ class TableFile {
 // Yields the pages that may hold the rows of a KeyRange, in its direction.
 class PageSource {
  public:
-  // `file` and `range` must outlive it. `is_sequential` suits a reader of most of the file.
-  PageSource(const TableFile& file, const KeyRange& range, bool is_sequential);
-
-  // Returns the next page, which is valid until the next call, or none at the end.
-  std::optional<BlockContent> read_next_page();
-
- private:
   struct Page {
     std::string_view separator;
     BlockExtent extent;
   };
 
+  // `file` and `range` must outlive it. `is_sequential` suits a reader of most of the file.
+  PageSource(const TableFile& file, const KeyRange& range, bool is_sequential);
+
+  // Moves to the next page, or at first to the first one. Returns false at the end.
+  bool advance_page();
+  // The results of these three are valid until the next call of any method that is not const.
+  const Page& get_page() const { return pages_[page_index_]; }
+  BlockContent read_page();
+  StoredBlock read_stored_page();
+
+ private:
+  DirectReader* get_direct_reader() { return direct_reader_ ? &*direct_reader_ : nullptr; }
   void load_index_block(size_t block_index);
   // These two return false at the end of the range.
   bool move_forward();

@@ -8,25 +8,21 @@
 #include "storage/io/storage_error.h"
 
 namespace tideline {
-namespace {
 
-std::optional<std::string_view> decode_payload(const BlockHeader& header, std::string_view payload,
-                                               std::string& buffer) {
-  switch (header.codec) {
+std::optional<std::string_view> decode_payload(const StoredBlock& block, std::string& buffer) {
+  switch (block.codec) {
     case BlockCodec::kPlain:
     case BlockCodec::kColumns:
-      if (payload.size() == header.content_size) return payload;
+      if (block.payload.size() == block.content_size) return block.payload;
       break;
     case BlockCodec::kLz4:
-      return decompress_lz4_block(payload, header.content_size, [&](size_t size) {
+      return decompress_lz4_block(block.payload, block.content_size, [&](size_t size) {
         buffer.resize(size);
         return buffer.data();
       });
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 uint32_t BlockAddress::get_checksum_mask() const {
   return table_id == 0 ? 0 : compute_crc32c({reinterpret_cast<const char*>(this), sizeof(*this)});
@@ -51,8 +47,7 @@ char* BlockEncoder::reserve_payload(size_t size) {
   return block_.data() + sizeof(BlockHeader);
 }
 
-BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer,
-                          const BlockAddress& address) {
+StoredBlock verify_block(std::string_view block, const Path& path, const BlockAddress& address) {
   BlockHeader header;
   if (block.size() < sizeof(header) || block.size() > kMaxLz4InputBytes) {
     throw_corruption(path, "a block of {} has an invalid size of {} bytes", block.size());
@@ -62,10 +57,15 @@ BlockContent decode_block(std::string_view block, const Path& path, std::string&
       compute_crc32c(block.substr(sizeof(header.checksum)))) {
     throw_corruption(path, "checksum mismatch in a block of {}");
   }
-  const std::optional<std::string_view> content =
-      decode_payload(header, block.substr(sizeof(header)), buffer);
+  return {block.substr(sizeof(header)), header.content_size, header.codec};
+}
+
+BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer,
+                          const BlockAddress& address) {
+  const StoredBlock stored_block = verify_block(block, path, address);
+  const std::optional<std::string_view> content = decode_payload(stored_block, buffer);
   if (!content) throw_corruption(path, "a block of {} cannot be decoded");
-  return {*content, header.codec};
+  return {*content, stored_block.codec};
 }
 
 }  // namespace tideline

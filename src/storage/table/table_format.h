@@ -99,8 +99,19 @@ struct BlockContent {
   BlockCodec codec = BlockCodec::kPlain;
 };
 
-// The result points into `block`, or into `buffer` if the block is compressed. Throws corruption, naming
-// `path`, if the block is invalid.
+// A block whose checksum has been verified.
+struct StoredBlock {
+  std::string_view payload;
+  uint32_t content_size = 0;
+  BlockCodec codec = BlockCodec::kPlain;
+};
+
+// The result points into `block`. Throws corruption, naming `path`, if the block is damaged.
+StoredBlock verify_block(std::string_view block, const Path& path, const BlockAddress& address);
+// The result points into the payload, or into `buffer` if that is compressed. It is none if the block is
+// malformed.
+std::optional<std::string_view> decode_payload(const StoredBlock& block, std::string& buffer);
+// Combines those two. Throws corruption, naming `path`, if the block is invalid.
 BlockContent decode_block(std::string_view block, const Path& path, std::string& buffer,
                           const BlockAddress& address = {});
 

@@ -108,6 +108,11 @@ class ShardLoad {
     return has_epoch;
   }
 
+  void restart_serving() {
+    store_.set_serving(false);
+    store_.set_serving(is_leader_);
+  }
+
   void start_checkpoint() { store_.start_checkpoint({epoch_index_, std::string(2000, 'm')}); }
 
   // A leader pins the present clock, and sums all balances page by page.

@@ -2,6 +2,7 @@
 //
 // A third of the replicas lead. Per-transaction figures are scaled to all three copies of a transaction. They
 // exclude the generation of the load.
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -10,6 +11,7 @@
 #include <thread>
 
 #include "shard_load.h"
+#include "storage/io/file_system.h"
 
 namespace tideline {
 namespace {
@@ -26,6 +28,7 @@ struct Options {
   int interval_seconds = 10;
   int interval_count = 3;
   bool has_sum = false;
+  bool has_takeover = false;
   LoadOptions load;
   StorageOptions storage;
 };
@@ -73,6 +76,7 @@ class Benchmark {
     run_workers([this](uint16_t worker) { load_accounts(worker); });
     fmt::print("load: {:.0f} rows/s on this node\n", read_totals()["rows"] / get_seconds_since(start_time));
     flush_buffers();
+    if (options_.has_takeover) take_over_shards();
     Totals before = read_totals();
     for (int interval = 0; interval < options_.interval_count; ++interval) {
       measure_interval(options_.has_sum && interval + 1 == options_.interval_count);
@@ -139,6 +143,16 @@ class Benchmark {
     while (read_totals()["store_write_buffer_bytes"] > 0) {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
       for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::poll_store);
+    }
+  }
+
+  // Leaves each leader with the empty row cache and the cold page cache of a former follower.
+  void take_over_shards() {
+    for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::restart_serving);
+    FileSystem file_system;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(options_.directory)) {
+      if (entry.path().extension() == ".sst")
+        File(file_system, entry.path(), O_RDONLY).advise_access(POSIX_FADV_DONTNEED);
     }
   }
 
@@ -229,8 +243,8 @@ class Benchmark {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     fmt::print("  MiB: peak RSS {}", usage.ru_maxrss >> 10);
-    for (const char* name :
-         {"write_buffer", "retained_version", "row_cache", "filter", "open_table", "table"}) {
+    for (const char* name : {"write_buffer", "retained_version", "row_cache", "resident_table", "filter",
+                             "open_table", "table"}) {
       fmt::print(" {} {:.0f}", name, after[fmt::format("store_{}_bytes", name)] / (1 << 20));
     }
     fmt::print("\n");
@@ -265,6 +279,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--opaque", options.load.has_opaque_entries, "42 random bytes in each history entry");
   app.add_flag("--local-reads", options.load.has_local_reads, "Read at earlier clocks, on all replicas");
   app.add_flag("--sum", options.has_sum, "Sum the balances of the leaders during the last interval");
+  app.add_flag("--takeover", options.has_takeover, "Empty the row caches and the page cache after the load");
   app.add_option("--checkpoint-transactions", options.load.checkpoint_transaction_count,
                  "Per shard and checkpoint; 0 leaves the checkpoints to the memory and the log");
   app.add_option("--memory", options.storage.memory_budget_bytes)->transform(CLI::AsSizeValue(false));
