@@ -61,7 +61,7 @@ MemoryLookup ResidentItems::find_value(const Version& version, Tree tree, std::s
   MemoryLookup lookup = get_family(tree, stored_key) == kItemFamily
                             ? find_item(version, {tree, stored_key, hash})
                             : MemoryLookup{.is_complete = !version.may_contain_key(tree, stored_key, hash)};
-  if (lookup.value.empty()) lookup.value = absent_value_;
+  lookup.value = lookup.value.empty() ? absent_value_ : value_.assign(lookup.value);
   return lookup;
 }
 

@@ -33,6 +33,8 @@ class ResidentItems {
   std::atomic<bool> is_load_queued_ = false;
   SerialQueue load_queue_;
   const std::string absent_value_ = encode(Value{});
+  // A look-up in another store must not overwrite the last result.
+  std::string value_;
 };
 
 }  // namespace tideline
