@@ -1,5 +1,7 @@
 #include "archive/tasks.h"
 
+#include <sched.h>
+
 #include <atomic>
 
 #include "base/clock.h"
@@ -46,6 +48,9 @@ std::optional<size_t> TaskLoop::take_due_task(const std::stop_token& stop_token)
 }
 
 void TaskLoop::run_thread() {
+  // An archiver shares its host with a node, whose threads its wake-ups must not preempt.
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
   const std::stop_token stop_token = stop_source_.get_token();
   while (const std::optional<size_t> index = take_due_task(stop_token)) {
     const Duration delay = task_(*index, stop_token);

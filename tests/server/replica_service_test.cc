@@ -60,6 +60,28 @@ TEST_F(ReplicaServiceTest, RefusesOtherRolesHistoriesShardsAndClusters) {
   EXPECT_EQ(read_epochs(0), grpc::INVALID_ARGUMENT);
 }
 
+TEST_F(ReplicaServiceTest, APollAnswersOnlyTheValidRequestsWhoseEpochsAreInMemory) {
+  const auto stub = v1::Replica::NewStub(cluster.connect_to_node(0));
+  v1::PollEpochsRequest poll;
+  v1::PollEpochsResponse answers;
+  EXPECT_EQ(stub->PollEpochs(make_context().get(), poll, &answers).error_code(), grpc::INVALID_ARGUMENT);
+  ASSERT_TRUE(wait_until([&] {
+    if (read_epochs(0) != grpc::OK) return false;
+    // Only the last seconds are in memory.
+    if (response.epochs_size() > 1)
+      request.mutable_after()->set_index(request.after().index() + response.epochs_size() - 1);
+    poll.Clear();
+    for (int index = 0; index < 3; ++index) *poll.add_requests() = request;
+    poll.mutable_requests(0)->mutable_after()->set_term_id(request.after().term_id() + 1);
+    poll.mutable_requests(1)->mutable_replica()->set_shard(1 << 16);
+    return stub->PollEpochs(make_context().get(), poll, &answers).ok() &&
+           answers.responses(2).epochs_size() > 0;
+  }));
+  EXPECT_EQ(answers.responses(0).ByteSizeLong() + answers.responses(1).ByteSizeLong(), 0);
+  ASSERT_EQ(read_epochs(0), grpc::OK);
+  EXPECT_EQ(answers.responses(2).epochs(0).payload(), response.epochs(0).payload());
+}
+
 TEST_F(ReplicaServiceTest, WritesACheckpointOnDemand) {
   const auto stub = v1::Replica::NewStub(cluster.connect_to_node(0));
   v1::OpenCheckpointRequest open_request;

@@ -2,6 +2,7 @@
 
 #include "archive/archive_error.h"
 #include "base/clock.h"
+#include "config/machine_limits.h"
 
 namespace tideline::archive {
 namespace {
@@ -23,6 +24,7 @@ constexpr uint64_t kMinReadAhead = 1'000'000;
 ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> after_clock, size_t max_bytes)
     : after_clock_(after_clock),
       max_bytes_(max_bytes),
+      decoding_mutexes_(std::max(count_cores() / 4, 2)),
       assembler_(sources.client.get_topology().shards.size()) {
   for (ShardId shard = 0; shard < sources.client.get_topology().shards.size(); ++shard)
     shards_.push_back({ShardLog(sources, shard)});
@@ -83,25 +85,30 @@ Duration ClusterReader::advance_shard(ShardId shard_id) {
   Shard& shard = shards_[shard_id];
   if (must_pause(shard)) return kPauseDelay;
   if (!shard.decoder) start_shard(shard);
-  ShardDecoder& decoder = *shard.decoder;
-  if (shard.epochs.empty()) {
-    std::ranges::move(shard.log.read_epochs(decoder.get_last_epoch()), std::back_inserter(shard.epochs));
+  if (shard.epochs.empty())
+    std::ranges::move(shard.log.read_epochs(shard.decoder->get_last_epoch()),
+                      std::back_inserter(shard.epochs));
+  if (!shard.epochs.empty()) {
+    decode_epochs(shard_id);
+    if (!shard.log.is_at_end(shard.decoder->get_last_epoch().index)) return Duration(0);
   }
+  return kPollInterval - read_monotonic_clock().time_since_epoch() % kPollInterval;
+}
 
+void ClusterReader::decode_epochs(ShardId shard_id) {
+  Shard& shard = shards_[shard_id];
   std::vector<Epoch> epochs;
   for (size_t byte_count = 0; epochs.size() < shard.epochs.size() && byte_count < kMaxDecodedBytes;)
     byte_count += epochs.emplace_back(shard.epochs[epochs.size()]).payload->size();
-  if (!epochs.empty()) {
-    ShardUpdate update = decoder.decode_epochs(epochs);
-    shard.epochs.erase(shard.epochs.begin(), shard.epochs.begin() + std::ssize(epochs));
-    shard.resolved_clock = update.resolved_clock;
-    shard.logged_clock = update.logged_clock;
-    const std::lock_guard lock(mutex_);
-    assembler_.add_update(shard_id, std::move(update));
-    if (!std::exchange(has_update_, true)) update_added_.notify_all();
-  }
-  if (!epochs.empty() && !shard.log.is_at_end(decoder.get_last_epoch().index)) return Duration(0);
-  return kPollInterval - read_monotonic_clock().time_since_epoch() % kPollInterval;
+  std::unique_lock decoding_lock(decoding_mutexes_[shard_id % decoding_mutexes_.size()]);
+  ShardUpdate update = shard.decoder.value().decode_epochs(epochs);
+  decoding_lock.unlock();
+  shard.epochs.erase(shard.epochs.begin(), shard.epochs.begin() + std::ssize(epochs));
+  shard.resolved_clock = update.resolved_clock;
+  shard.logged_clock = update.logged_clock;
+  const std::lock_guard lock(mutex_);
+  assembler_.add_update(shard_id, std::move(update));
+  if (!std::exchange(has_update_, true)) update_added_.notify_all();
 }
 
 }  // namespace tideline::archive

@@ -38,12 +38,15 @@ class ClusterReader {
   Duration run_task(ShardId shard_id);
   Duration advance_shard(ShardId shard_id);
   void start_shard(Shard& shard);
+  void decode_epochs(ShardId shard_id);
   bool must_pause(const Shard& shard) const;
 
   const std::optional<uint64_t> after_clock_;
   const size_t max_bytes_;
   // Each is used only by its task.
   std::deque<Shard> shards_;
+  // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.
+  std::vector<std::mutex> decoding_mutexes_;
   mutable std::mutex mutex_;
   std::condition_variable update_added_;
   Assembler assembler_;

@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <future>
 #include <thread>
 
 #include "admin/admin_credentials.h"
@@ -22,18 +23,59 @@ constexpr Duration kCallTimeout = std::chrono::seconds(3);
 constexpr Duration kUnresponsivePeriod = std::chrono::seconds(30);
 constexpr Duration kBusyRetryDelay = std::chrono::milliseconds(10);
 constexpr int kReconnectDelayMs = 500;
+constexpr Duration kPollGatherDelay = std::chrono::milliseconds(1);
+constexpr int kMaxPollSize = 256;
+
+// One call of PollEpochs, which the thread with its first request makes.
+struct SharedPoll {
+  v1::PollEpochsRequest request;
+  // Each thread takes its own element, once `completion` is ready.
+  absl::StatusOr<v1::PollEpochsResponse> response;
+  std::promise<void> promise;
+  std::shared_future<void> completion = promise.get_future();
+};
+
+v1::ReadEpochsRequest make_read_request(const std::optional<EpochIdentity>& after) {
+  v1::ReadEpochsRequest request;
+  if (after) {
+    request.mutable_after()->set_term(after->term);
+    request.mutable_after()->set_term_id(after->term_id);
+    request.mutable_after()->set_index(after->index);
+  }
+  return request;
+}
+
+EpochBatch take_batch(v1::ReadEpochsResponse& response, EpochIndex after_index) {
+  EpochBatch batch{response.applied_index(), std::move(*response.mutable_metadata())};
+  for (v1::ReadEpochsResponse::Epoch& epoch : *response.mutable_epochs())
+    batch.epochs.push_back({++after_index, epoch.term(),
+                            std::make_shared<const std::string>(std::move(*epoch.mutable_payload()))});
+  return batch;
+}
 
 }  // namespace
 
 struct ReplicaClient::Connection {
   bool is_unresponsive() const { return read_monotonic_clock() < unresponsive_until.load(); }
 
+  template <typename Request>
+  Request address_request(ShardId shard, Request request) const {
+    request.mutable_replica()->set_cluster_id(cluster_id);
+    request.mutable_replica()->set_shard(shard);
+    return request;
+  }
+
   template <typename Request, typename Response>
   absl::StatusOr<Response> call_method(grpc::Status (v1::Replica::Stub::*method)(grpc::ClientContext*,
                                                                                  const Request&, Response*),
                                        ShardId shard, Request request) {
-    request.mutable_replica()->set_cluster_id(cluster_id);
-    request.mutable_replica()->set_shard(shard);
+    return call_method(method, address_request(shard, std::move(request)));
+  }
+
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> call_method(grpc::Status (v1::Replica::Stub::*method)(grpc::ClientContext*,
+                                                                                 const Request&, Response*),
+                                       const Request& request) {
     const auto deadline =
         std::chrono::system_clock::now() + (is_unresponsive() ? kUnresponsivePeriod : kCallTimeout);
     while (true) {
@@ -55,6 +97,9 @@ struct ReplicaClient::Connection {
   std::string node_name;
   std::unique_ptr<v1::Replica::Stub> stub;
   std::atomic<Time> unresponsive_until = Time::min();
+  std::mutex poll_mutex;
+  // The poll that still takes requests, if any.
+  std::shared_ptr<SharedPoll> open_poll;
 };
 
 ReplicaClient::ReplicaClient(const ClusterConfig& config, const std::string& identity)
@@ -93,20 +138,43 @@ std::vector<NodeId> ReplicaClient::put_unresponsive_last(std::vector<NodeId> nod
 
 absl::StatusOr<EpochBatch> ReplicaClient::read_epochs(NodeId node, ShardId shard,
                                                       const std::optional<EpochIdentity>& after) {
-  v1::ReadEpochsRequest request;
-  if (after) {
-    request.mutable_after()->set_term(after->term);
-    request.mutable_after()->set_term_id(after->term_id);
-    request.mutable_after()->set_index(after->index);
-  }
-  auto response = connections_[node]->call_method(&v1::Replica::Stub::ReadEpochs, shard, request);
+  auto response =
+      connections_[node]->call_method(&v1::Replica::Stub::ReadEpochs, shard, make_read_request(after));
   if (!response.ok()) return response.status();
-  EpochBatch batch{response->applied_index(), std::move(*response->mutable_metadata())};
-  EpochIndex index = request.after().index();
-  for (v1::ReadEpochsResponse::Epoch& epoch : *response->mutable_epochs())
-    batch.epochs.push_back(
-        {++index, epoch.term(), std::make_shared<const std::string>(std::move(*epoch.mutable_payload()))});
-  return batch;
+  return take_batch(*response, after ? after->index : 0);
+}
+
+absl::StatusOr<EpochBatch> ReplicaClient::poll_epochs(NodeId node, ShardId shard,
+                                                      const EpochIdentity& after) {
+  Connection& connection = *connections_[node];
+  std::unique_lock lock(connection.poll_mutex);
+  if (connection.open_poll == nullptr || connection.open_poll->request.requests_size() == kMaxPollSize)
+    connection.open_poll = std::make_shared<SharedPoll>();
+  const std::shared_ptr<SharedPoll> poll = connection.open_poll;
+  const std::shared_future<void> completion = poll->completion;
+  const int index = poll->request.requests_size();
+  *poll->request.add_requests() = connection.address_request(shard, make_read_request(after));
+  lock.unlock();
+  if (index == 0) {
+    std::this_thread::sleep_for(kPollGatherDelay);
+    lock.lock();
+    if (connection.open_poll == poll) connection.open_poll = nullptr;
+    lock.unlock();
+    try {
+      poll->response = connection.call_method(&v1::Replica::Stub::PollEpochs, poll->request);
+      poll->promise.set_value();
+    } catch (const std::runtime_error&) {
+      poll->promise.set_exception(std::current_exception());
+    }
+  }
+  completion.get();
+  const absl::Status& status = poll->response.status();
+  // INVALID_ARGUMENT concerns only the first request.
+  if (!status.ok() && !absl::IsInvalidArgument(status)) return status;
+  if (!status.ok() || index >= poll->response->responses_size() ||
+      poll->response->responses(index).applied_index() == 0)
+    return read_epochs(node, shard, after);
+  return take_batch(*poll->response->mutable_responses(index), after.index);
 }
 
 absl::StatusOr<std::string> ReplicaClient::open_checkpoint(NodeId node, ShardId shard, EpochIndex min_index) {

@@ -34,6 +34,8 @@ class ReplicaClient {
 
   absl::StatusOr<EpochBatch> read_epochs(NodeId node, ShardId shard,
                                          const std::optional<EpochIdentity>& after);
+  // Like read_epochs, but threads that call it within a millisecond share one call to the node.
+  absl::StatusOr<EpochBatch> poll_epochs(NodeId node, ShardId shard, const EpochIdentity& after);
   absl::StatusOr<std::string> open_checkpoint(NodeId node, ShardId shard, EpochIndex min_index);
   absl::StatusOr<std::string> read_table(NodeId node, ShardId shard, uint64_t table_id, uint64_t offset);
   absl::Status announce_feed(NodeId node, const std::string& address, bool is_local);

@@ -34,7 +34,7 @@ std::vector<Epoch> ReplicaSource::read_epochs(const EpochIdentity& after) {
   const auto has_majority = [&](absl::StatusCode code) { return error_counts[code] > nodes.size() / 2; };
   for (const NodeId node : nodes) {
     if ((is_at_end || has_majority(absl::StatusCode::kOutOfRange)) && client_.is_unresponsive(node)) break;
-    absl::StatusOr<EpochBatch> batch = client_.read_epochs(node, shard_, after);
+    absl::StatusOr<EpochBatch> batch = client_.poll_epochs(node, shard_, after);
     if (!batch.ok()) {
       causes.emplace_back(batch.status().message());
       ++error_counts[batch.status().code()];

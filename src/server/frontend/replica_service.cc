@@ -14,6 +14,7 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxEpochBytes = size_t{1} << 20;
+constexpr int kMaxPolledReplicaCount = 256;
 constexpr size_t kMaxTableBytes = size_t{2} << 20;
 // The epoch caches of all replicas together take at most the memory budget divided by this.
 constexpr size_t kCacheBudgetDivisor = 64;
@@ -36,6 +37,15 @@ class ReplicaService final : public v1::Replica::Service {
                           v1::ReadEpochsResponse* response) override {
     return serve_call(*context, request->replica(),
                       [&](ShardId shard) { return read_epochs(*context, shard, *request, *response); });
+  }
+
+  grpc::Status PollEpochs(grpc::ServerContext* context, const v1::PollEpochsRequest* request,
+                          v1::PollEpochsResponse* response) override {
+    if (request->requests().empty() || request->requests_size() > kMaxPolledReplicaCount)
+      return {grpc::StatusCode::INVALID_ARGUMENT,
+              fmt::format("expected 1 to {} requests", kMaxPolledReplicaCount)};
+    return serve_call(*context, request->requests(0).replica(),
+                      [&](ShardId) { return poll_epochs(*context, *request, *response); });
   }
 
   grpc::Status OpenCheckpoint(grpc::ServerContext* context, const v1::OpenCheckpointRequest* request,
@@ -117,15 +127,19 @@ class ReplicaService final : public v1::Replica::Service {
     return future.get();
   }
 
-  absl::StatusOr<EpochExport> query_replica(const grpc::ServerContext& context, ShardId shard,
-                                            std::optional<EpochIdentity> after, size_t max_bytes) {
+  std::future<EpochExport> start_query(ShardId shard, std::optional<EpochIdentity> after, size_t max_bytes) {
     const EpochExportRequest request{after, max_bytes, budget_bytes_ / kCacheBudgetDivisor / replica_count_};
     auto promise = std::make_shared<std::promise<EpochExport>>();
     std::future<EpochExport> future = promise->get_future();
     runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([=](Worker& worker) {
       promise->set_value(export_epochs(worker.get_replica(shard), request));
     });
-    absl::StatusOr<EpochExport> result = wait_for_result(context, std::move(future));
+    return future;
+  }
+
+  absl::StatusOr<EpochExport> query_replica(const grpc::ServerContext& context, ShardId shard,
+                                            std::optional<EpochIdentity> after, size_t max_bytes) {
+    absl::StatusOr<EpochExport> result = wait_for_result(context, start_query(shard, after, max_bytes));
     if (!result.ok() || result->result == EpochExport::Result::kServed) return result;
     const EpochIndex index = after ? after->index : 1;
     if (result->result == EpochExport::Result::kBehind) return make_lag_error(shard, index);
@@ -133,11 +147,49 @@ class ReplicaService final : public v1::Replica::Service {
         fmt::format("epoch {} is from another history of shard {}", index, shard));
   }
 
+  static EpochIdentity get_after(const v1::ReadEpochsRequest& request) {
+    return {request.after().term(), request.after().term_id(), request.after().index()};
+  }
+
+  static void encode_response(EpochExport& result, v1::ReadEpochsResponse& response) {
+    response.set_applied_index(result.applied_index);
+    response.set_metadata(std::move(result.metadata));
+    for (const Epoch& epoch : result.epochs) {
+      v1::ReadEpochsResponse::Epoch& entry = *response.add_epochs();
+      entry.set_term(epoch.term);
+      entry.set_payload(*epoch.payload);
+    }
+  }
+
+  absl::Status poll_epochs(const grpc::ServerContext& context, const v1::PollEpochsRequest& poll,
+                           v1::PollEpochsResponse& response) {
+    std::vector<std::future<EpochExport>> futures;
+    for (const v1::ReadEpochsRequest& request : poll.requests()) {
+      const auto shard = static_cast<ShardId>(request.replica().shard());
+      futures.push_back(check_replica_name(request.replica()).ok()
+                            ? start_query(shard, get_after(request), kMaxEpochBytes)
+                            : std::future<EpochExport>());
+    }
+    size_t byte_count = 0;
+    for (int index = 0; index < poll.requests_size(); ++index) {
+      v1::ReadEpochsResponse& entry = *response.add_responses();
+      if (!futures[index].valid()) continue;
+      absl::StatusOr<EpochExport> result = wait_for_result(context, std::move(futures[index]));
+      if (!result.ok()) return result.status();
+      const bool needs_disk =
+          result->epochs.empty() && poll.requests(index).after().index() < result->applied_index;
+      if (result->result != EpochExport::Result::kServed || needs_disk || byte_count >= kMaxEpochBytes)
+        continue;
+      for (const Epoch& epoch : result->epochs) byte_count += epoch.payload->size();
+      encode_response(*result, entry);
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status read_epochs(const grpc::ServerContext& context, ShardId shard,
                            const v1::ReadEpochsRequest& request, v1::ReadEpochsResponse& response) {
     std::optional<EpochIdentity> after;
-    if (request.has_after())
-      after = {request.after().term(), request.after().term_id(), request.after().index()};
+    if (request.has_after()) after = get_after(request);
     absl::StatusOr<EpochExport> result = query_replica(context, shard, after, kMaxEpochBytes);
     if (!result.ok()) return result.status();
 
@@ -154,13 +206,7 @@ class ReplicaService final : public v1::Replica::Service {
             fmt::format("the log of shard {} no longer has epoch {}", shard, after->index + 1));
     }
 
-    response.set_applied_index(result->applied_index);
-    response.set_metadata(std::move(result->metadata));
-    for (const Epoch& epoch : result->epochs) {
-      v1::ReadEpochsResponse::Epoch& entry = *response.add_epochs();
-      entry.set_term(epoch.term);
-      entry.set_payload(*epoch.payload);
-    }
+    encode_response(*result, response);
     return absl::OkStatus();
   }
 
