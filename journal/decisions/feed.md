@@ -23,3 +23,30 @@ Nothing could follow the confirmed transactions. A warehouse had to repeat `expo
 - **A row below its shard's resolved clock fails the stream.** The protocol excludes it. If it ever happened, a consumer would otherwise miss a payment in silence.
 - **`--output` resumes from the file itself.** With a separate cursor file, a crash between the two writes repeats a batch, and a kill can leave half a line.
 - **Heartbeats, not gRPC keepalive,** detect a paused archiver. Go's gRPC cannot ping more often than every 10 s.
+
+## Measurements
+
+`scripts/benchmark_archive.py --duration 10` ran `payments` at 250,000/s on 40 million accounts, with a directory archive and no fault. Each row is one run, in this order.
+The machine's host was busy: the last column is how long its 32 cores together waited for the host. "Shared polls" is the version that polls the shards of one node in one call,
+decodes on a quarter of its cores, and uses `SCHED_BATCH`. These three changes were not measured separately.
+
+| Case | Shared polls | Excess p99, ms | Feed delay p50, s | Archivers, cores | Wait, s |
+|---|---|---|---|---|---|
+| No archivers | | 10.8 | | | 159, with the import |
+| Ordered feed | yes | 20.7 | 0.40 | 3.2 | 90 |
+| Ordered feed | no | 42.0 | 2.06 | 3.5 | 313 |
+| Unordered feed | yes | 35.8 | 1.03 | 3.5 | 208 |
+| No archivers | | 41.5 | | | 393 |
+| Backup alone | yes | 18.7 | | 1.4 | 135 |
+
+The two runs without archivers differ by 31 ms, so these runs cannot show an addition of 2 ms, nor a gain from shared polls. The quieter ones suggest 8 to 10 ms.
+The workload has about 190,000 writes a second. The feed kept up with them in one run of three, and caught up from the archive at 274,000 and 300,000/s.
+The newest restorable instant was at most 5.6 s old. A restore took 1.4 s from a backup, and 4.3 s from the log alone; neither result was started or compared.
+An import of 20 million rows ran at 997,000 rows/s, limited by its one parsing thread.
+
+## Not done
+
+- A local cluster runs its archivers on the 7 cores of the link emulator and the load generators. That may explain both the excess and the late feed, and is the first thing to change.
+- The feed takes about 10 µs of CPU time per transaction. A stream builds generated messages, `ShardDecoder` decodes the open records twice, and each step visits every partial transaction.
+- Each stream that is behind decodes all shards by itself, so many consumers that restart at once multiply that cost.
+- No test puts a gap in the middle of an archive, or stops a consumer until it falls behind the shared transactions.
