@@ -143,8 +143,10 @@ KeyRef Overlay::find_or_create_request_key(Partition& partition, std::string_vie
 }
 
 void Overlay::prefetch_request(const PartitionName& name, std::string_view request_id) const {
-  if (unindexed_requests_.get_size() > 0)
-    unindexed_requests_.prefetch_entry(hash_request(name.table_hash, request_id));
+  if (unindexed_requests_.get_size() == 0) return;
+  const uint64_t request_hash = hash_request(name.table_hash, request_id);
+  unindexed_requests_.prefetch_entry(request_hash);
+  request_keys_.prefetch_entry(request_hash);
 }
 
 bool Overlay::is_request_absent_in_store(std::string_view partition, uint64_t stored_hash,

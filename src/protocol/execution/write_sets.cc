@@ -282,7 +282,16 @@ void WriteSets::queue_successors(Key& key, bool include_all_deltas) {
 }
 
 void WriteSets::resolve_queued_sets() {
-  for (WriteSet& set : queued_) prefetch_writes(set);
+  for (const WriteSet& set : queued_) {
+    if (set.deferral.has_peers) set.prefetch_entry();
+    prefetch_writes(set);
+  }
+  for (const WriteSet& set : queued_) {
+    if (set.deferral.has_peers) overlay_.get_deferred_keys().prefetch_users(set.deferral.table_hash);
+    for (const Write& write : get_first_writes(set)) {
+      if (!write.is_unindexed) prefetch_object(write.key.get());
+    }
+  }
   while (!queued_.empty()) {
     WriteSet& set = queued_.front();
     queued_.pop_front();
@@ -311,6 +320,10 @@ void WriteSets::evict_writes(EpochIndex applied_index) {
     }
     for (size_t index = 0; index < count; ++index) {
       for (const Write& write : get_first_writes(*resolved_[index].set)) overlay_.prefetch_write(write);
+    }
+    for (size_t index = 0; index < count; ++index) {
+      const WriteSet& set = *resolved_[index].set;
+      if (!set.writes.empty()) prefetch_object(set.writes.front().key->partition);
     }
     for (; count > 0; --count) resolved_.pop_front();
   }
