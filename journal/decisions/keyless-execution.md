@@ -26,6 +26,8 @@ vary by 40%, and compare only within a pair: both builds ran on one core at the 
 **Deferred peers** came last. Pieces with only adds and stamped puts commute, so up to eight of them share a partition without keys. A new one decodes the effects of the others to bound its item's value.
 In `transfers` with 100,000 accounts at 200,000/s, the workers' time fell from 18.1 to 15.3 us and from 25.5 to 21.8 us (two pairs). That includes prefetching the next piece's partition.
 
+Prefetching peers and keys before a batch of write sets resolves saved another 4% there, and nothing in `merchant` (three pairs each).
+
 The fast path handles only a piece that passes without any dependency, and declines everything else. So rejections, waits and duplicates still have one implementation.
 
 ## Not kept, or not built
@@ -37,6 +39,16 @@ The fast path handles only a piece that passes without any dependency, and decli
 | One table for partitions and deferred keys | Not built. Once most pieces create no partition, that table is small and cached. |
 | A summary object for each shared partition | Not built. It would also serve a hot account, but one read or resend turns that into keys for good. Peers need no object of their own. |
 | A faster request digest | Not built. SipHash takes 630 instructions, but stored rows depend on it, and a weaker hash would let a crafted request pass as a duplicate. |
+
+## What remains
+
+With the batches of the commit path, `payments` takes 34,200 instructions, against a roofline of 12,000. No part is large:
+
+| Part | Instructions | Why it stays |
+|---|---|---|
+| Turning effects into buffered rows, 10.6 rows on three copies | About 6,000 | Each row is decoded from the log and encoded for the buffer. Only a log in the buffer's format would avoid that, at the cost of WAN bytes. |
+| Packing and unpacking records | About 4,900 | It also trades CPU for WAN and disk bytes. The leader unpacks its own epochs, because the checkpoint needs the decoder's state. |
+| Evaluation, locks and write sets | About 5,000, with the digest | Pieces still exist on the fast path, since the origin, participant and decider all receive their results through them. |
 
 ## Tests
 
