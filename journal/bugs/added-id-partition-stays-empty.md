@@ -16,6 +16,8 @@ Release 0.2.0 stopped it. No release has the bug.
 
 The record of the row has a new stamp, so the row is never below a resolved clock, as the copy of 0.2.0 was.
 
+The first version let the new marker answer the next attempt, so a conflict named no partition. Two tests of the libraries on a real cluster found that. A send now reads past a marker in its own `id_partition`.
+
 **Cost.** One byte in each vote. A duplicate asks the shard of its `id_partition`, even if the origin has found it. The first send that fills a participant takes a second attempt.
 
 **Tests.** `RequestIdRule` models the filled rows. The checker's workload follows each conflict with a send that shares only its `id_partition`; the planted bug is `skip_id_partition_fill`.

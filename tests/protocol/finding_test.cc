@@ -25,7 +25,7 @@ TEST(Finding, UndeclaredRowStopsAGlobalIdEverywhereAndAScopedOneWhereEarlierRele
 
 TEST(Finding, MarkerCausesAConflictThatNamesNoPartitionAndIsHiddenFromALookUp) {
   const RequestRowHeader marker{RequestRowKind::kMarker, StoredScope::kUndeclared};
-  EXPECT_EQ(classify_row(kScopedRequest, RowRole::kIdPartition, marker), Finding::kMarker);
+  EXPECT_EQ(classify_row(kScopedRequest, RowRole::kIdPartition, marker), Finding::kIdPartitionMarker);
   EXPECT_EQ(classify_row(kGlobalRequest, RowRole::kShadow, marker), Finding::kMarker);
   EXPECT_EQ(classify_row(kGlobalRequest, RowRole::kLookUp, marker), Finding::kNone);
   std::string buffer;

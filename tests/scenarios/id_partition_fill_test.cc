@@ -46,6 +46,18 @@ TEST_F(IdPartitionFill, ChangedRetryThatAddsAnIdPartitionMakesLaterRetriesConfli
   EXPECT_EQ(read_values({tokyo_wallet_, singapore_wallet_}), "110 100");
 }
 
+TEST_F(IdPartitionFill, ConflictNamesThePartitionOfTheOutcomeBeforeAndAfterTheFill) {
+  ASSERT_EQ(send_once(kVirginia, {"payment", 0, payment_}), "committed");
+  for (int site = 0; site < kSiteCount; ++site) {
+    const Key order = make_key(site, "order");
+    const Transaction retry{"payment", 0, {make_put(order, 1), payment_[1]}, order.partition};
+    for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
+      ASSERT_EQ(send_once(static_cast<NodeId>((gateway + site) % kSiteCount), retry), "id_conflict");
+      EXPECT_EQ(get_conflict_partition(last_send_->final->answer.verdict), tokyo_wallet_.partition);
+    }
+  }
+}
+
 TEST_F(IdPartitionFill, AddedIdPartitionHasLargeResults) {
   const Key document = virginia_wallet_.with_item("document");
   const Key order = make_key(kOregon, "order");

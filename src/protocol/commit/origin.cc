@@ -221,8 +221,9 @@ void Origin::keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) co
   // After an id conflict or a refusal, the send still needs to learn whether it is a duplicate. A discarded
   // rejection settles nothing, so an optimistic loop with an id_partition does not wait for the other rows.
   const bool needs_only_digests =
-      is_stored || piece.refusal != Cause::kNone ||
-      (piece.split.discards_rejection && piece.content.request_id.has_id_partition);
+      is_stored ? !needs_all_rows(evaluation.finding)
+                : piece.refusal != Cause::kNone ||
+                      (piece.split.discards_rejection && piece.content.request_id.has_id_partition);
   const auto is_unneeded = [&](const RemotePiece& remote) {
     const bool lacks_rows =
         needs_only_digests ? !remote.request_id.compares_digests() : remote.request_id.id.empty();

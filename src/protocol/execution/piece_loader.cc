@@ -143,7 +143,8 @@ Key* PieceLoader::load_request_rows(PieceContent& content) {
       loading_key = &key;
       ++load_count;
       if (budget_.has_refused_load()) break;
-    } else if (key.versions.get_value().is_present() && !may_ignore_row(row.role, content.request_id.scope)) {
+    } else if (const Value value = key.versions.get_value();
+               value.is_present() && !may_pass_row(row.role, content.request_id.scope, value.bytes)) {
       break;
     } else if (loading_key == nullptr) {
       content.loaded_request_row_count = static_cast<uint32_t>(index + 1);

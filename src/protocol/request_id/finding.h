@@ -12,6 +12,8 @@ namespace tideline {
 // conflicts.
 enum class Finding : uint8_t {
   kNone,
+  // A marker in the send's id_partition. It may be the copy of a row that gives a more useful answer.
+  kIdPartitionMarker,
   kMarker,
   kSecondaryRow,
   kPrimaryRow,
@@ -22,14 +24,15 @@ enum class Finding : uint8_t {
   kLast = kDuplicate,
 };
 
-// False if every stored row with `role` has a finding for a send with `scope`.
-constexpr bool may_ignore_row(RowRole role, IdScope scope) {
-  return scope == IdScope::kPartition && role != RowRole::kIdPartition;
-}
+// True if a send with `scope` may still need all its rows after it has read `stored_row`, an encoded
+// RequestRowValue.
+bool may_pass_row(RowRole role, IdScope scope, std::string_view stored_row);
 
-// A send with a finding reads only the rows that can make it a duplicate, since each may have large results.
+// If false, the send reads only the rows that can make it a duplicate, since each may have large results.
+constexpr bool needs_all_rows(Finding finding) { return finding <= Finding::kIdPartitionMarker; }
+
 constexpr bool needs_row(RowRole role, Finding finding) {
-  return finding == Finding::kNone || (finding != Finding::kDuplicate && compares_digest(role));
+  return needs_all_rows(finding) || (finding != Finding::kDuplicate && compares_digest(role));
 }
 
 Finding classify_row(const ShardRequestId& request, RowRole role, const RequestRowHeader& stored);
