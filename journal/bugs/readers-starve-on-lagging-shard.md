@@ -16,6 +16,9 @@ With the fix, the slowest request of the worst shard took 8.4 s instead of over 
 The other transactions' p99 excess was 8.1 to 8.2 ms before and during the fault without the fix. The replay has unlimited CPU time, so the rise of 100 to 200 ms on a contended host does not come from the protocol. The three extra nodes
 of that fault compete for the same cores, which is the likely cause.
 
+On a real cluster at 250,000/s with 10 million accounts, one run of each fault then confirmed everything. The others' p99 excess was 20.5 ms before and 19.5 during `slow-shard` of a merchant's shard, with none of them
+rolled back. For `leader-cutoff`, it was 17.7 and 18.2 ms, with 25 rolled back. The host was contended.
+
 **Cause of the second.** A decider did not know who its voters were, so it waited three seconds for a vote or a piece that a crashed leader had lost. A `DecideRequest` now names the voters and their terms, and the decider
 aborts the attempt when one of those terms ends without a handover.
 

@@ -23,6 +23,14 @@ Each row includes those above it.
 | One acknowledgement per pair of shards and heartbeat; a retained commit is its encoded record | 41,100 | 0.86 to 0.87 |
 | Enums and booleans decode as one byte; a table dispatches messages; resolving skips the fields that no row needs; open records take half the memory | 38,500 | 0.82 to 0.84 |
 
+The default layout, with 64 shards on 20 workers at 1,000,000/s, gained less: 5% and 13% in two such runs. Its one thread then has four times the state to keep cached.
+
+A later profile by instruction showed three stalls that no count reveals. Removing them together saved 2 to 6% of the time in six such comparisons, of `payments` and `transfers`. They were not measured apart.
+
+- `Decoder::read` copied itself in 16-byte words just after writing single members, so each load waited for those stores to retire.
+- A prefetch of an unaligned object missed its last cache line.
+- The headers of all arena chunks were 16 KiB apart, and so shared a few cache sets. Freeing an open record missed on its header.
+
 ## What did not work, and what was not built
 
 - **Batches per pair of shards and iteration are empty.** With 64 shards there are 4,096 pairs, and a tick at 1,000,000/s has 800 cross-shard transactions. Only acknowledgements can wait

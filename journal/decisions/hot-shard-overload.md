@@ -26,3 +26,17 @@ up to 320 ms. So each piece carries the share under which it was admitted. That 
 ## Results
 
 `PieceThrottleTest` closes the loop over the five sites' delays. At 1.1 to 10 times the capacity, the worker stays over 98% busy with a queue under 30 ms.
+
+`merchant` ran for 6 s on 2 million accounts, with `--timeout 4`, on 32 cores whose host was contended. Each figure is one run.
+
+| Offered per second | Confirmed without the throttle | With it | Median excess of the confirmed, with it |
+|---|---|---|---|
+| 250,000 | 73,000 | 162,000 | 45 ms |
+| 350,000 | | 154,000 | 65 ms |
+| 500,000 | 99,000 | 172,000 | 45 ms |
+
+The second build also has [the cheaper commit path](commit-path.md), which saves the hot worker about a fifth. No run had an election. Without the throttle, up to 10,000 sends ended with `vote_timeout`; with it, all failed sends were refusals.
+
+**The target of 300,000/s is missed.** The hot worker needs 3.8 to 5 us per credit in the replay, of which about a third is the decider's side of the commit and the rest is resolving, applying and its other replicas.
+
+Another 37,000 to 57,000 requests a second were answered provisionally and then reached the client's timeout. Probably the library had resent them just before it, so the shard executed about 205,000 a second.

@@ -37,6 +37,7 @@ struct AtVersion {
 class VersionedVisitor {
  public:
   void set_version(ClusterVersion version) { version_ = version; }
+  ClusterVersion get_version() const { return version_; }
   bool has_version(ClusterVersion min_version) const { return version_ >= min_version; }
 
  private:
@@ -199,11 +200,13 @@ class Decoder : public VersionedVisitor {
   explicit Decoder(std::string_view input) : cursor_(input.data()), end_(cursor_ + input.size()) {}
 
   [[nodiscard]] [[gnu::flatten]] bool read(auto&... values) {
-    // The copy stays in registers, because no store to a value can alias it.
-    Decoder decoder = *this;
+    // The copy stays in registers, because no store to a value can alias it. Copying the object as a whole
+    // would load its members in wide words, which wait until their narrow stores have retired.
+    Decoder decoder(cursor_, end_, get_version(), is_valid_);
     decoder(values...);
-    *this = decoder;
-    return is_valid_;
+    cursor_ = decoder.cursor_;
+    set_version(decoder.get_version());
+    return is_valid_ = decoder.is_valid_;
   }
   // Like read, but the values must be all that remains.
   [[nodiscard]] bool read_all(auto&... values) { return read(values...) && is_empty(); }
@@ -226,6 +229,11 @@ class Decoder : public VersionedVisitor {
   }
 
  private:
+  Decoder(const char* cursor, const char* end, ClusterVersion version, bool is_valid)
+      : cursor_(cursor), end_(end), is_valid_(is_valid) {
+    set_version(version);
+  }
+
   template <typename T>
   void decode_value(T& value) {
     if constexpr (std::same_as<T, bool>) {

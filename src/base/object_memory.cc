@@ -16,7 +16,7 @@ constexpr size_t kMaxFreeChunkCount = 1024;
 ChunkArena::~ChunkArena() {
   if (open_chunk_ != nullptr) release_chunk(open_chunk_);
   while (free_chunks_ != nullptr) {
-    ::operator delete(std::exchange(free_chunks_, free_chunks_->next_free), kChunkAlignment);
+    ::operator delete(get_chunk_start(std::exchange(free_chunks_, free_chunks_->next_free)), kChunkAlignment);
   }
 }
 
@@ -29,13 +29,13 @@ void ChunkArena::open_chunk() {
   } else {
     memory = ::operator new(kChunkBytes, kChunkAlignment);
   }
-  open_chunk_ = new (memory) Chunk{.reference_count = 1};
-  used_bytes_ = sizeof(Chunk);
+  open_chunk_ = new (find_chunk(memory)) Chunk{.reference_count = 1};
+  used_bytes_ = reinterpret_cast<char*>(open_chunk_ + 1) - get_chunk_start(open_chunk_);
 }
 
 void ChunkArena::free_chunk(Chunk* chunk) {
   if (free_chunk_count_ == kMaxFreeChunkCount) {
-    ::operator delete(chunk, kChunkAlignment);
+    ::operator delete(get_chunk_start(chunk), kChunkAlignment);
     return;
   }
   chunk->next_free = std::exchange(free_chunks_, chunk);

@@ -29,16 +29,15 @@ class ChunkArena {
     size = (size + kAlignment - 1) & ~(kAlignment - 1);
     if (used_bytes_ + size > kChunkBytes) open_chunk();
     ++open_chunk_->reference_count;
-    void* object = reinterpret_cast<char*>(open_chunk_) + used_bytes_;
+    void* object = get_chunk_start(open_chunk_) + used_bytes_;
     used_bytes_ += size;
     // The chunk was last used a round trip ago. This loads the memory of the next object.
     prefetch_bytes(static_cast<char*>(object) + size, size);
     return object;
   }
-  void deallocate(void* object) {
-    const size_t offset = reinterpret_cast<uintptr_t>(object) % kChunkBytes;
-    release_chunk(reinterpret_cast<Chunk*>(static_cast<char*>(object) - offset));
-  }
+  void deallocate(void* object) { release_chunk(find_chunk(object)); }
+  // Starts to load what deallocate will access. `object` need not be in an arena.
+  static void prefetch_chunk(void* object) { prefetch_memory(find_chunk(object)); }
 
  private:
   static constexpr size_t kAlignment = 16;
@@ -48,6 +47,16 @@ class ChunkArena {
     size_t reference_count = 0;
     Chunk* next_free = nullptr;
   };
+
+  static char* get_chunk_start(void* address) {
+    return static_cast<char*>(address) - reinterpret_cast<uintptr_t>(address) % kChunkBytes;
+  }
+  // Headers at the starts of their aligned chunks would all compete for the same few cache sets.
+  static Chunk* find_chunk(void* address) {
+    constexpr size_t kHeaderPositionCount = 16;
+    const size_t position = reinterpret_cast<uintptr_t>(address) / kChunkBytes % kHeaderPositionCount;
+    return reinterpret_cast<Chunk*>(get_chunk_start(address) + position * kCacheLineBytes);
+  }
 
   void open_chunk();
   void release_chunk(Chunk* chunk) {

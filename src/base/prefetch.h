@@ -20,6 +20,8 @@ inline void prefetch_bytes(const void* address, size_t size) {
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
     prefetch_memory(static_cast<const char*>(address) + offset);
   }
+  // An unaligned range can end in one more line.
+  if (size > 0) prefetch_memory(static_cast<const char*>(address) + size - 1);
 }
 
 template <typename T>

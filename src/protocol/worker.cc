@@ -233,11 +233,10 @@ class Worker::State {
     Replica* own_replica = replicas_by_shard_[status.shard];
     if (own_replica != nullptr && sender != services.node && !is_relayed_)
       own_replica->receive_message(sender, status, {});
-    const LeaderStatus& previous = services.cluster_view.get_leader(status.shard).status;
-    const bool follows_handover = previous.is_handing_over && previous.term + 1 == status.term;
     const bool is_new_term = services.cluster_view.record_leader(sender, status, services.clock.now);
     if (is_new_term) {
-      gateway.on_new_term(status.shard, follows_handover);
+      const Term failed_term = services.cluster_view.get_leader(status.shard).last_failed_term;
+      gateway.on_new_term(status.shard, /*follows_handover=*/failed_term + 1 < status.term);
       submit_queue_.expect_backlog();
     }
     if (!is_new_term && !status.is_handing_over) return true;

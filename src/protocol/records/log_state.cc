@@ -184,9 +184,9 @@ void LogState::prefetch_resolved_records(Decoder records) {
   for (const RecordId id : resolved_ids_) {
     const OpenRecord* entry = open_records_.find_record(id);
     if (entry == nullptr) continue;
-    for (const std::string_view bytes : {entry->record.get_view(), entry->prepare.get_view()}) {
-      if (!bytes.empty())
-        prefetch_bytes(bytes.data(), std::min(bytes.size(), 4 * kCacheLineBytes) + kCacheLineBytes - 1);
+    for (const RecordBytes* record : {&entry->record, &entry->prepare}) {
+      prefetch_bytes(record->get_view().data(), std::min(record->get_size(), 4 * kCacheLineBytes));
+      record->prefetch_owner();
     }
   }
 }

@@ -24,6 +24,8 @@ class RecordWindow {
     }
     window_.emplace_back(std::move(value));
     ++size_;
+    // The next slots were last used a round trip ago.
+    prefetch_object(&window_.back() + kPrefetchDistance);
     // A few long-lived values must not keep the window from moving.
     while (window_.size() > kMinRetiringSize + 8 * (size_ - sparse_records_.size())) retire_first();
   }
@@ -58,6 +60,7 @@ class RecordWindow {
 
  private:
   static constexpr size_t kMinRetiringSize = 64;
+  static constexpr size_t kPrefetchDistance = 4;
 
   [[gnu::noinline]] const T* find_sparse_record(uint64_t id) const {
     const auto entry = sparse_records_.find(id);
