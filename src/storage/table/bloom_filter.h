@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "storage/table/wide_instructions.h"
 
 namespace tideline {
 
@@ -16,13 +17,7 @@ class BloomFilter {
  public:
   BloomFilter(std::span<const uint64_t> hashes, size_t bits_per_hash)
       : blocks_(hashes.size() * bits_per_hash / (8 * sizeof(Block)) + 1) {
-    constexpr size_t kPrefetchDistance = 16;
-    for (size_t index = 0; index < hashes.size(); ++index) {
-      if (index + kPrefetchDistance < hashes.size()) prefetch_hash(hashes[index + kPrefetchDistance]);
-      Block& block = blocks_[get_block_index(hashes[index])];
-#pragma GCC unroll 8
-      for (size_t word = 0; word < kWordCount; ++word) block.words[word] |= get_mask(hashes[index], word);
-    }
+    run_with_wide_instructions([&] { add_hashes(hashes); });
   }
   // `bytes` satisfies is_valid_size.
   explicit BloomFilter(std::string_view bytes) : blocks_(bytes.size() / sizeof(Block)) {
@@ -52,8 +47,26 @@ class BloomFilter {
 
   size_t get_block_index(uint64_t hash) const { return ((hash >> 32) * blocks_.size()) >> 32; }
   // Each word's bit comes from five bits of the remixed hash.
+  static uint64_t remix_hash(uint64_t hash) { return hash * 0x9E3779B97F4A7C15 >> 24; }
   static uint32_t get_mask(uint64_t hash, size_t word) {
-    return uint32_t{1} << (((hash * 0x9E3779B97F4A7C15) >> (24 + 5 * word)) & 31);
+    return uint32_t{1} << (remix_hash(hash) >> 5 * word & 31);
+  }
+
+  // Computes get_mask for all words of a block at once.
+  void add_hashes(std::span<const uint64_t> hashes) {
+    using WordVector = uint32_t __attribute__((vector_size(sizeof(Block))));
+    constexpr WordVector kShifts = {0, 5, 10, 15, 0, 5, 10, 15};
+    constexpr size_t kPrefetchDistance = 16;
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (index + kPrefetchDistance < hashes.size()) prefetch_hash(hashes[index + kPrefetchDistance]);
+      const auto low = static_cast<uint32_t>(remix_hash(hashes[index]));
+      const auto high = static_cast<uint32_t>(remix_hash(hashes[index]) >> 20);
+      Block& block = blocks_[get_block_index(hashes[index])];
+      WordVector words;
+      std::memcpy(&words, &block, sizeof(words));
+      words |= 1U << (WordVector{low, low, low, low, high, high, high, high} >> kShifts & 31U);
+      std::memcpy(&block, &words, sizeof(words));
+    }
   }
 
   std::vector<Block> blocks_;

@@ -41,7 +41,12 @@ void separate_few_values(std::span<ColumnString> strings) {
   std::array<uint8_t, kMaxColumnStringCount> value_indexes;
   for (size_t index = 0; index < strings.size(); ++index) {
     const std::string_view bytes(strings[index].data, strings[index].size);
-    value_indexes[index] = std::ranges::find(values, bytes) - values.begin();
+    value_indexes[index] = std::ranges::find_if(values,
+                                                [&](std::string_view value) {
+                                                  return value.size() == bytes.size() &&
+                                                         get_common_prefix_size(value, bytes) == bytes.size();
+                                                }) -
+                           values.begin();
     if (value_indexes[index] < values.size()) continue;
     // A shape costs as much as several strings.
     if (values.size() >= std::min(kMaxValueCount, strings.size() / kMaxValueCount)) return;
@@ -52,7 +57,7 @@ void separate_few_values(std::span<ColumnString> strings) {
 
 }  // namespace
 
-size_t encode_column_page(const PendingPage& page, char* output) {
+[[gnu::flatten]] size_t encode_column_page(const PendingPage& page, char* output) {
   const size_t tag_size = has_partition_tags(page) ? sizeof(PartitionTag) : 0;
   std::array<std::array<ColumnString, kMaxColumnStringCount>, kColumnCount> columns;
   for (size_t index = 0; index < page.rows.size(); ++index) {

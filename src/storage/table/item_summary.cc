@@ -23,7 +23,7 @@ auto find_interval(const std::vector<Interval>& intervals, std::string_view item
 
 }  // namespace
 
-void ItemSummary::add_item(std::string_view item) {
+[[gnu::flatten]] void ItemSummary::add_item(std::string_view item) {
   const auto interval = find_interval(intervals, item);
   if (interval == intervals.end() || is_key_less(item, interval->first_item)) [[unlikely]] {
     insert_item(interval - intervals.begin(), item);
@@ -31,7 +31,7 @@ void ItemSummary::add_item(std::string_view item) {
 }
 
 // The items of one stamped prefix share an interval from the start, which keeps the search of add_item short.
-void ItemSummary::insert_item(size_t index, std::string_view item) {
+[[gnu::noinline]] void ItemSummary::insert_item(size_t index, std::string_view item) {
   if (index > 0 && have_same_stamp_prefix(intervals[index - 1].last_item, item)) {
     intervals[index - 1].last_item = item;
   } else if (index < intervals.size() && have_same_stamp_prefix(item, intervals[index].first_item)) {

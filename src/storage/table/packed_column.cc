@@ -1,5 +1,7 @@
 #include "storage/table/packed_column.h"
 
+#include "storage/table/wide_instructions.h"
+
 namespace tideline {
 namespace {
 
@@ -32,17 +34,19 @@ bool read_sparse_word(std::string_view& input, uint64_t& word) {
   return true;
 }
 
-// Two words in one vector register.
-using WordPair = uint64_t __attribute__((vector_size(2 * kWordBytes)));
+constexpr size_t kStepWordCount = 4;
+constexpr size_t kStepBytes = kStepWordCount * kWordBytes;
+static_assert(kStepBytes <= kColumnStringPaddingBytes);
+using WordVector = uint64_t __attribute__((vector_size(kStepBytes)));
 
-// Describes the bits at one offset of several strings.
+// Describes kStepBytes at one offset of several strings.
 struct BitStatistics {
-  WordPair set_in_any{};
-  WordPair set_in_all = ~WordPair{};
-  WordPair differs_from_lower_bit{};
+  WordVector set_in_any{};
+  WordVector set_in_all = ~WordVector{};
+  WordVector differs_from_lower_bit{};
 
   void add_bytes(const char* bytes) {
-    WordPair words;
+    WordVector words;
     std::memcpy(&words, bytes, sizeof(words));
     set_in_any |= words;
     set_in_all &= words;
@@ -50,61 +54,59 @@ struct BitStatistics {
   }
 };
 
+// No loop over the strings branches on their shapes, which are unpredictable.
 class ColumnEncoder {
  public:
   explicit ColumnEncoder(std::span<const ColumnString> strings) : strings_(strings) {}
 
   // Returns false if there are too many shapes.
   bool assign_shapes() {
-    bool has_repeats = false;
-    for (size_t index = 0; index < strings_.size(); ++index) {
-      const ColumnString& string = strings_[index];
+    const std::span<const ColumnString> strings = strings_;
+    for (size_t index = 0; index < strings.size(); ++index) {
+      const ColumnString string = strings[index];
       if (shape_numbers_[string.shape_key] == 0 && !add_shape(string)) [[unlikely]]
         return false;
-      has_repeats |= string.is_repeated;
-      previous_indexes_[index] = std::exchange(shapes_[get_shape_index(string)].last_index, index);
+      const size_t group_index = (shape_numbers_[string.shape_key] - 1) | (string.is_repeated * kRepeatIndex);
+      group_indexes_[index] = group_index;
+      groups_[group_index][group_sizes_[group_index]++] = index;
     }
-    has_repeats_ = has_repeats;
     return true;
   }
 
   char* write_shapes(char* output) {
     *output++ = static_cast<char>(shape_count_);
-    *output++ = static_cast<char>(has_repeats_);
-    for (Shape& shape : std::span(shapes_).first(shape_count_)) output = write_shape(shape, output);
+    *output++ = static_cast<char>(has_repeats());
+    for (size_t index = 0; index < shape_count_; ++index) output = write_shape(index, output);
     return output;
   }
 
-  char* write_stream(char* output) const {
+  char* write_stream(char* output) {
     BitWriter writer(output);
-    if (const size_t bit_count = get_selector_bit_count(shape_count_, has_repeats_); bit_count > 0) {
-      for (const ColumnString& string : strings_)
-        writer.append_bits(string.is_repeated ? shape_count_ : get_shape_index(string), bit_count);
-    }
-    const Field* fields = fields_.data();
+    write_selectors(writer);
+    const size_t field_count = std::ranges::max(field_counts_);
+    if (field_count == 0) return writer.get_end();
+    // Empty fields give all strings the same count.
+    const auto pad_fields = [&](size_t index) {
+      std::fill(fields_[index].begin() + field_counts_[index], fields_[index].begin() + field_count, Field{});
+    };
+    for (size_t index = 0; index < shape_count_; ++index) pad_fields(index);
+    pad_fields(kRepeatIndex);
+    const uint8_t* group_index = group_indexes_.data();
     for (const ColumnString& string : strings_) {
-      if (string.is_repeated) continue;
       const char* data = string.data;
-      const Shape& shape = shapes_[get_shape_index(string)];
-      for (const Field& field : std::span(fields + shape.first_field_index, fields + shape.end_field_index))
+      for (const Field& field : std::span(fields_[*group_index++].data(), field_count))
         writer.append_bits(extract_bits(load_word(data + field.offset), field.stored_bits), field.bit_count);
     }
     return writer.get_end();
   }
 
  private:
-  static constexpr size_t kStepBytes = 2 * sizeof(WordPair);
-  static constexpr uint16_t kNoIndex = kMaxColumnStringCount;
-  static_assert(kStepBytes <= kColumnStringPaddingBytes);
+  // The strings of each shape form a group, except the repeated ones, which form this one.
+  static constexpr size_t kRepeatIndex = kMaxShapeCount;
+  static constexpr size_t kGroupCount = kRepeatIndex + 1;
+  static_assert(std::has_single_bit(kGroupCount));
+  static constexpr size_t kMaxFieldCount = kMaxColumnStringBytes / (kWordBytes - 1) + 1;
 
-  struct Shape {
-    uint16_t size;
-    // That of its last string.
-    uint16_t last_index;
-    // A range of fields_.
-    uint32_t first_field_index;
-    uint32_t end_field_index;
-  };
   // The stored bits of the word at any offset, as many as a BitWriter takes at once.
   struct Field {
     uint64_t stored_bits;
@@ -112,49 +114,58 @@ class ColumnEncoder {
     uint32_t offset;
   };
 
-  size_t get_shape_index(const ColumnString& string) const { return shape_numbers_[string.shape_key] - 1; }
+  bool has_repeats() const { return group_sizes_[kRepeatIndex] > 0; }
+
+  void write_selectors(BitWriter& writer) const {
+    constexpr size_t kBatchSize = 8;
+    const size_t bit_count = get_selector_bit_count(shape_count_, has_repeats());
+    if (bit_count == 0) return;
+    for (size_t begin = 0; begin < strings_.size(); begin += kBatchSize) {
+      const size_t count = std::min(kBatchSize, strings_.size() - begin);
+      uint64_t bits = 0;
+      for (size_t index = 0; index < count; ++index)
+        bits |= std::min<uint64_t>(group_indexes_[begin + index], shape_count_) << index * bit_count;
+      writer.append_bits(bits, count * bit_count);
+    }
+  }
 
   bool add_shape(const ColumnString& string) {
     if (shape_count_ == kMaxShapeCount) return false;
-    shapes_[shape_count_] = {string.size, kNoIndex};
+    shape_sizes_[shape_count_] = string.size;
     shape_numbers_[string.shape_key] = ++shape_count_;
     return true;
   }
 
-  // Describes kStepBytes of the strings of `shape`. Registers accumulate them several times faster than
-  // memory.
-  std::array<BitStatistics, 2> collect_statistics(const Shape& shape, size_t offset) const {
-    BitStatistics first_half;
-    BitStatistics second_half;
-    for (size_t index = shape.last_index; index != kNoIndex; index = previous_indexes_[index]) {
-      first_half.add_bytes(strings_[index].data + offset);
-      second_half.add_bytes(strings_[index].data + offset + sizeof(WordPair));
-    }
-    return {first_half, second_half};
+  // Registers accumulate the statistics several times faster than memory.
+  void collect_statistics(size_t shape_index, size_t offset, BitStatistics& result) const {
+    BitStatistics statistics;
+    for (const uint8_t index : std::span(groups_[shape_index].data(), group_sizes_[shape_index]))
+      statistics.add_bytes(strings_[index].data + offset);
+    result = statistics;
   }
 
-  char* write_shape(Shape& shape, char* output) {
-    *output++ = static_cast<char>(shape.size);
+  char* write_shape(size_t shape_index, char* output) {
+    const size_t size = shape_sizes_[shape_index];
+    *output++ = static_cast<char>(size);
     std::array<char, ColumnDecoder::kOutputBytes + kWordBytes> stored_bits{};
-    std::array<BitStatistics, 2> step;
-    for (size_t index = 0; index < get_word_count(shape.size); ++index) {
-      if (index * kWordBytes % kStepBytes == 0) step = collect_statistics(shape, index * kWordBytes);
-      const BitStatistics& statistics = step[index / 2 % 2];
-      const size_t byte_count = std::min(shape.size - index * kWordBytes, kWordBytes);
+    BitStatistics statistics;
+    for (size_t index = 0; index < get_word_count(size); ++index) {
+      const size_t lane = index % kStepWordCount;
+      if (lane == 0) collect_statistics(shape_index, index * kWordBytes, statistics);
+      const size_t byte_count = std::min(size - index * kWordBytes, kWordBytes);
       const uint64_t string_bits = UINT64_MAX >> 8 * (kWordBytes - byte_count);
-      const uint64_t constant_bits = statistics.set_in_all[index % 2] & string_bits;
-      const uint64_t varying_bits = statistics.set_in_any[index % 2] & string_bits & ~constant_bits;
-      const uint64_t copied_bits = varying_bits & ~statistics.differs_from_lower_bit[index % 2];
+      const uint64_t constant_bits = statistics.set_in_all[lane] & string_bits;
+      const uint64_t varying_bits = statistics.set_in_any[lane] & string_bits & ~constant_bits;
+      const uint64_t copied_bits = varying_bits & ~statistics.differs_from_lower_bit[lane];
       store_word(&stored_bits[index * kWordBytes], varying_bits & ~copied_bits);
       output = write_sparse_word(constant_bits | copied_bits, write_sparse_word(varying_bits, output));
     }
-    add_fields(shape, stored_bits.data());
+    add_fields(shape_index, stored_bits.data());
     return output;
   }
 
-  void add_fields(Shape& shape, const char* stored_bits) {
-    shape.first_field_index = fields_.size();
-    for (uint32_t offset = 0; offset < shape.size;) {
+  void add_fields(size_t shape_index, const char* stored_bits) {
+    for (uint32_t offset = 0; offset < shape_sizes_[shape_index];) {
       if (stored_bits[offset] == 0) {
         ++offset;
         continue;
@@ -162,28 +173,33 @@ class ColumnEncoder {
       uint64_t bits = load_word(stored_bits + offset);
       const bool is_shortened = static_cast<size_t>(std::popcount(bits)) > BitWriter::kMaxBitCount;
       if (is_shortened) bits &= UINT64_MAX >> 8;
-      fields_.push_back({bits, static_cast<uint32_t>(std::popcount(bits)), offset});
+      fields_[shape_index][field_counts_[shape_index]++] = {bits, static_cast<uint32_t>(std::popcount(bits)),
+                                                            offset};
       offset += kWordBytes - (is_shortened ? 1 : 0);
     }
-    shape.end_field_index = fields_.size();
   }
 
   const std::span<const ColumnString> strings_;
   size_t shape_count_ = 0;
-  bool has_repeats_ = false;
   // For each shape key, the index of its shape plus 1, or 0.
   std::array<uint8_t, UINT8_MAX + 1> shape_numbers_{};
-  std::array<Shape, kMaxShapeCount> shapes_;
-  // For each string, the previous one of its shape.
-  std::array<uint16_t, kMaxColumnStringCount> previous_indexes_;
-  absl::InlinedVector<Field, 64> fields_;
+  std::array<uint8_t, kMaxShapeCount> shape_sizes_;
+  // For each string.
+  std::array<uint8_t, kMaxColumnStringCount> group_indexes_;
+  // For each group: the indexes of its strings, and the fields of each of them.
+  std::array<uint32_t, kGroupCount> group_sizes_{};
+  std::array<std::array<uint8_t, kMaxColumnStringCount>, kGroupCount> groups_;
+  std::array<uint32_t, kGroupCount> field_counts_{};
+  std::array<std::array<Field, kMaxFieldCount>, kGroupCount> fields_;
 };
 
 }  // namespace
 
 char* encode_column(std::span<const ColumnString> strings, char* output) {
-  ColumnEncoder encoder(strings);
-  return encoder.assign_shapes() ? encoder.write_stream(encoder.write_shapes(output)) : nullptr;
+  return run_with_wide_instructions([=] {
+    ColumnEncoder encoder(strings);
+    return encoder.assign_shapes() ? encoder.write_stream(encoder.write_shapes(output)) : nullptr;
+  });
 }
 
 bool ColumnDecoder::read_shape(std::string_view& input, Shape& shape) {

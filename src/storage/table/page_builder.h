@@ -24,7 +24,8 @@ class PageBuilder {
 
   // The page is not full. `head_size` is that of TableRow, and follows from the head's own bytes.
   // `common_size` is the size of the prefix that `key` shares with the last key.
-  void add_row(std::string_view key, std::string_view value, size_t head_size, size_t common_size) {
+  [[gnu::flatten]] void add_row(std::string_view key, std::string_view value, size_t head_size,
+                                size_t common_size) {
     const size_t end = size_ + key.size() + value.size();
     if (end + kColumnStringPaddingBytes > bytes_.size()) bytes_.resize(end + kGrowthBytes);
     copy_bytes(copy_bytes(bytes_.data() + size_, key), value);
