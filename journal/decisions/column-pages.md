@@ -58,3 +58,19 @@ Reads of cached files, in us, from a throw-away program on a busy machine. Each 
 
 The first version scanned random values at a third of the old speed, to save 5% of their bytes. Columns must now save 10%. Skipping constant words, and
 reading blocks where they are, without a copy, brought the records level. The tables are thus a small part of the 1.7 ms that a server spends on such a scan.
+
+## A cheaper flush
+
+    perf record -F 3000 build/storage_benchmark DIRECTORY --replicas 3 --rate 60000 --memory 500MB --interval 10 --intervals 1 --checkpoint-transactions 60000
+
+The builds ran at the same time, on a machine with load averages of 130 to 200. The cells are samples of the flush threads, of about 5,500 in all, in two runs. The bytes of the tables do not change: 192 are flushed per transaction.
+
+| Change | Function | Before | After |
+|---|---|---|---|
+| The encoder pads all shapes to one field count, treats a repeat as a shape without fields, keeps an array of strings per shape, and writes eight selectors at once. A copy is compiled for AVX2 | `encode_column` | 1,339; 1,330 | 830; 771 |
+| A filter sets the eight bits of a hash in one vector | `BloomFilter` | 208; 203 | 128 (one run) |
+| The search of the item summary is inlined | `ItemSummary::add_item` | 343 (one run) | 291; 205 |
+| The insertion sort of a partition's rows is inlined, and moves instead of swapping | `sort_entries` | 342 (one run) | 289 (one run) |
+
+Together they lower a flush from 2.87 and 2.93 us per transaction to 2.62 and 2.69, or by 8%; the first of those runs lacked the last change. **The roofline of 1.7 us for flushes and compactions is missed.** The profile is flat. Of a flush before these changes, sorting and gathering
+the rows took a quarter, the columns a quarter, and the kernel a fifth. Compactions added 1.0 to 1.2 us in runs of 20 and 40 s, and statements 1.0 to 1.2, of which the kernel had about 40%. A large step needs fewer rows per copy: followers that receive the leader's tables, which was not built.

@@ -45,6 +45,24 @@ TEST_F(ReadExecutorTest, ACancelledReadHasNoEventAndFillsNoCache) {
   EXPECT_EQ(node_.read_row(make_key("p", "a")), encode(Value::make_bytes("value")));
 }
 
+TEST_F(ReadExecutorTest, ABatchOfReadsFromSeveralRunsReturnsTheNewestRows) {
+  constexpr ReadId kRowCount = 3000;
+  const auto make_value = [](ReadId id, uint64_t run) { return make_random_bytes(200, 2 * id + run); };
+  for (const uint64_t run : {0, 1}) {
+    for (ReadId id = 0; id < kRowCount; id += 1 + run)
+      node_.put_bytes(std::to_string(id), "a", make_value(id, run));
+    node_.save_checkpoint(1 + run);
+  }
+  constexpr ReadId kReadCount = kRowCount + 100;
+  for (ReadId id = 0; id < kReadCount; ++id)
+    node_.get_store().start_read(id, make_key(std::to_string(id), "a"));
+  for (ReadId count = 0; count < kReadCount; ++count) {
+    const auto read = std::get<ReadCompleted>(node_.wait_for_event());
+    const std::string value = make_value(read.id, 1 - read.id % 2);
+    ASSERT_EQ(read.bytes, encode(read.id < kRowCount ? Value::make_bytes(value) : Value{})) << read.id;
+  }
+}
+
 TEST_F(ReadExecutorTest, AScanBeyondTheWorkLimitOfItsPoolReturnsAllRows) {
   write_wide_partition();
   std::string expected;

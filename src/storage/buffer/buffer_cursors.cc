@@ -95,18 +95,22 @@ bool load_distinguishing_prefixes(EntrySpan entries) {
   return true;
 }
 
+void sort_many_entries(EntrySpan entries, SortEntry* scratch, int depth);
+
 // A stable sort by whole keys. Equal keys keep equal prefixes.
-void sort_entries(EntrySpan entries, SortEntry* scratch, int depth = 0) {
+[[gnu::flatten]] void sort_entries(EntrySpan entries, SortEntry* scratch, int depth = 0) {
   constexpr size_t kMaxInsertionSortCount = 16;
-  constexpr int kMaxDepth = 16;
-  if (entries.size() <= kMaxInsertionSortCount) {
-    for (size_t end = 1; end < entries.size(); ++end) {
-      for (size_t index = end; index > 0 && is_before(entries[index], entries[index - 1]); --index) {
-        std::swap(entries[index], entries[index - 1]);
-      }
-    }
-    return;
+  if (entries.size() > kMaxInsertionSortCount) return sort_many_entries(entries, scratch, depth);
+  for (size_t end = 1; end < entries.size(); ++end) {
+    const SortEntry entry = entries[end];
+    size_t index = end;
+    for (; index > 0 && is_before(entry, entries[index - 1]); --index) entries[index] = entries[index - 1];
+    entries[index] = entry;
   }
+}
+
+[[gnu::noinline]] void sort_many_entries(EntrySpan entries, SortEntry* scratch, int depth) {
+  constexpr int kMaxDepth = 16;
   uint64_t mask = sort_by_high_bits(entries, scratch);
   if (mask == 0) {
     if (!load_distinguishing_prefixes(entries)) return;
