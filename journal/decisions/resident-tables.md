@@ -40,6 +40,16 @@ For the batches, `posix_fadvise(POSIX_FADV_WILLNEED)` was preferred to io_uring,
 
 In the first 5 s, 0.01% of the reads went to another thread. The worker spent 4.7 us per transaction, against 1.3 with a full row cache, so a look-up costs about 2.5 us. Loading the new tables cost 0.05 to 0.1 us per transaction.
 
+Each change by itself, in the first second with `--accounts 3000000 --rate 15000 --memory 2GB`, in three alternations:
+
+| Build | Rows read by another thread | Worker, us per transaction | Read threads, us | Wait for those reads and for statements: p50; p99, ms |
+|---|---|---|---|---|
+| Neither | 54.5% | 4.6, 4.7, 5.0 | 22.8, 24.8, 27.2 | 1.2, 1.9, 2.0; 9.6, 15.1, 8.9 |
+| Batches start their reads at once | 54.5% | 5.4, 5.5, 5.1 | 24.1, 21.3, 22.7 | 1.1, 1.3, 1.0; 15.0, 16.1, 5.0 |
+| Resident tables too | 0, 0.25, 0% | 7.4, 6.8, 8.1 | 0, 0.6, 0 | 1.0, 1.0, 1.0; 5.1, 5.5, 3.1 |
+
+The benchmark polls once per millisecond, so 1.0 ms is its floor. The parallel reads lower the median to that, but their effect on the p99 is lost in the noise.
+
 ## Cost
 
 The row caches lose the memory of the resident tables: about 470 MB of 2.7 GB in the case above, where they need 1.7 GB.
