@@ -81,6 +81,7 @@ void run_chaos_command(const CLI::App& command, const ChaosFlags& flags) {
   fmt::print("faults:   {}\n", format_counts(result.fault_counts));
   fmt::print("servers:  {}\n", format_counts(result.server_counters));
   fmt::print("requests: {}\n", checker::format_statistics(result.statistics));
+  if (flags.config_file.empty()) fmt::print("expired:  {} late sends\n", result.expired_send_count);
   fmt::print("passed: the history is valid and the replicas are equal\n");
 }
 

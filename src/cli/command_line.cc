@@ -12,8 +12,8 @@ namespace tideline {
 namespace {
 
 // The arguments whose empty value is a value like any other, or is left for the node to refuse.
-constexpr std::array<std::string_view, 5> kEmptiableArguments = {"PARTITION", "ITEM", "VALUE", "--prefix",
-                                                                 "--title"};
+constexpr std::array<std::string_view, 6> kEmptiableArguments = {"PARTITION", "START",    "ITEM",
+                                                                 "VALUE",     "--prefix", "--title"};
 
 // CLI11 reads an empty number as 0, and most commands would take an empty name or path for their default.
 void refuse_empty_values(CLI::App& command) {

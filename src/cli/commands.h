@@ -31,6 +31,10 @@ void add_restore_command(CLI::App& app);
 // archive status, archive verify, archive prune
 void add_archive_commands(CLI::App& app);
 void add_import_command(CLI::App& app);
+// delete-range, erase
+void add_deletion_commands(CLI::App& app);
+// retention show, retention set, purge
+void add_retention_commands(CLI::App& app);
 // bench, demo
 void add_bench_command(CLI::App& app);
 // chaos

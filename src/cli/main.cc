@@ -18,6 +18,8 @@ int run_program(int argc, char** argv) {
   add_execute_command(app);
   add_snapshot_commands(app);
   add_import_command(app);
+  add_deletion_commands(app);
+  add_retention_commands(app);
   add_feed_command(app);
   add_admin_commands(app);
   add_topology_commands(app);

@@ -15,8 +15,9 @@ struct Unit {
   uint64_t factor;
 };
 
-constexpr Unit kDurationUnits[] = {
-    {"h", 3'600'000'000}, {"m", 60'000'000}, {"s", 1'000'000}, {"ms", 1'000}, {"us", 1}};
+// Days are only parsed.
+constexpr Unit kDurationUnits[] = {{"h", 3'600'000'000}, {"m", 60'000'000}, {"s", 1'000'000},
+                                   {"ms", 1'000},        {"us", 1},         {"d", 86'400'000'000}};
 constexpr Unit kByteUnits[] = {
     {"TiB", uint64_t{1} << 40}, {"GiB", 1 << 30},      {"MiB", 1 << 20},  {"KiB", 1 << 10}, {"B", 1},
     {"TB", 1'000'000'000'000},  {"GB", 1'000'000'000}, {"MB", 1'000'000}, {"kB", 1'000},    {"", 1}};

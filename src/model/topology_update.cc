@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/request_time.h"
+
 namespace tideline {
 namespace {
 
@@ -35,7 +37,9 @@ Transaction TopologyUpdate::make_transaction() const {
           .operations = {check, {OperationKind::kPut, partition, cluster_id_, Value::make_bytes(next_row_)}},
           .id_partition = partition,
           .discards_rejection = true,
-          .id_scope = IdScope::kPartition};
+          .id_scope = IdScope::kPartition,
+          // Changes are rare, so their ids may outlast any retention.
+          .request_time = kEndOfRequestTimes - 1};
 }
 
 std::optional<absl::Status> TopologyUpdate::handle_answer(const Answer& answer) {

@@ -11,8 +11,8 @@ enum class RowKind : uint8_t {
   kItem,
   // An item that a stamped put created. It shares the key space of kItem, but is rarely read by key.
   kStampedItem,
-  // A stored outcome. `item` is the request id, in a key space of its own. It is written once and never
-  // scanned or deleted. Almost every read finds it absent.
+  // A stored outcome. `item` is the request id, in a key space of its own. It is never scanned or deleted,
+  // and is written again only after it has expired. Almost every read finds it absent.
   kRequest,
   // Like kRequest, in a third key space. Only the migration from release 0.2.0 creates such rows.
   kShadowRequest,

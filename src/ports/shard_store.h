@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/horizons.h"
 #include "model/ids.h"
 #include "model/value.h"
 #include "ports/row_access.h"
@@ -82,6 +83,11 @@ class ShardStore {
   // integer, or 0 if it was absent, plus the amount. Only deltas may follow a higher clock of their row, and
   // only that of another delta.
   virtual void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) = 0;
+  // Reports the horizons of the epochs so far, which become part of the next checkpoint. The versioned reader
+  // and digests omit exactly the data that has expired. The other reads may return it or not.
+  virtual void set_horizons(const Horizons& /*horizons*/) {}
+  // Returns the last Horizons::purge that is complete: no file of the node has the data that it covers.
+  virtual PurgeScope get_purged_scope() const { return {}; }
   // While true, the replica applies no more epochs, and a leader refuses new transactions.
   virtual bool is_backlogged() const = 0;
   // True if the store needs a checkpoint, to free memory, to truncate the log or to serve a snapshot.

@@ -46,6 +46,8 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       links_(create_links(replica)),
       handover_(replica, links_, is_pinned),
       idle_schedule_(services.topology.shards.size(), services.options.heartbeat_interval),
+      retention_(services.clock, router_, services.topology.shards.size(), builder_,
+                 replica.applier.get_state(), executor_.get_expiry_check()),
       next_seal_(context_.clock.now) {
   replica.store.set_serving(true);
   // The store may only take durable epochs, so the rest of the log goes into the overlay.
@@ -59,6 +61,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
     TIDELINE_CHECK(is_valid);
   }
   builder_.resume_from_state(state);
+  retention_.resume_from_state(state);
   executor_.evict_writes(replica.applier.get_applied_index());
   const bool are_records_valid = state.visit_open_records(*this);
   TIDELINE_CHECK(are_records_valid);
@@ -149,6 +152,7 @@ LeaderClock Leader::take_clock() {
 
 void Leader::seal_epoch() {
   advance_clock();
+  retention_.complete_epoch();
   quorum_.complete_header();
   lag_monitor_.record_sealed_epoch(builder_.get_index());
   Epoch epoch = builder_.seal_epoch(replica_.applier.get_applied_index());
@@ -201,6 +205,7 @@ void Leader::on_heartbeat() {
     context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
   advance_clock();
+  retention_.on_heartbeat();
   if (idle_schedule_.advance_schedule(context_.clock.now, admission_.has_full_disk()) &&
       builder_.has_unlogged_clock() && !is_planted(PlantedBug::skip_idle_epochs))
     builder_.take_position();

@@ -9,6 +9,7 @@
 #include "protocol/messages/snapshot_read.h"
 #include "protocol/replication/handover.h"
 #include "protocol/replication/leader_quorum.h"
+#include "protocol/retention/retention_keeper.h"
 #include "protocol/snapshot/idle_schedule.h"
 #include "protocol/worker_services.h"
 
@@ -35,6 +36,7 @@ class Leader : private OpenRecordVisitor {
     if constexpr (std::is_same_v<Message, Acknowledgement>) retained_commits_.handle_acknowledgement(message);
     if constexpr (std::is_same_v<Message, MoveRequest>) handle_move_request(message);
     if constexpr (std::is_same_v<Message, DigestRequest>) builder_.append_record(DigestRecord());
+    if constexpr (std::is_same_v<Message, RetentionUpdate>) retention_.handle_update(message);
     if constexpr (std::is_same_v<Message, ClockDemand>) handle_clock_demand();
     if constexpr (std::is_same_v<Message, HandoverAcknowledgement>) handover_.handle_acknowledgement(message);
     return true;
@@ -84,6 +86,7 @@ class Leader : private OpenRecordVisitor {
   // Returns the index up to which all followers have the log.
   EpochIndex get_replicated_index() const;
   void describe_state(ReplicaStatus& status) const;
+  const RetentionKeeper& get_retention() const { return retention_; }
 
  private:
   void visit_record(RecordId id, const PrepareRecord& record) override {
@@ -126,6 +129,7 @@ class Leader : private OpenRecordVisitor {
   std::deque<FollowerLink> links_;
   Handover handover_;
   IdleSchedule idle_schedule_;
+  RetentionKeeper retention_;
   Time next_seal_;
   // Since the last heartbeat.
   uint64_t sealed_bytes_ = 0;

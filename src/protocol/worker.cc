@@ -511,6 +511,11 @@ void Worker::request_leader_move(ShardId shard, NodeId node) {
 
 void Worker::request_digest(ShardId shard) { state_->services.router.send_to_leader(shard, DigestRequest()); }
 
+void Worker::request_retention(const RetentionSettings& settings) {
+  for (ShardId shard = 0; shard < state_->services.topology.shards.size(); ++shard)
+    state_->services.router.send_to_leader(shard, RetentionUpdate{settings});
+}
+
 Replica& Worker::get_replica(ShardId shard) { return state_->get_replica(shard); }
 
 void Worker::begin_shutdown() { state_->services.is_stopping = true; }

@@ -26,6 +26,7 @@
 namespace tideline {
 
 class Replica;
+struct RetentionSettings;
 
 class Worker {
  public:
@@ -65,6 +66,8 @@ class Worker {
   void request_leader_move(ShardId shard, NodeId node);
   // Asks every replica of `shard` to compute a digest at one epoch index. The request may be lost.
   void request_digest(ShardId shard);
+  // Asks the leaders of all shards to merge `settings` into their own. The request may be lost.
+  void request_retention(const RetentionSettings& settings);
   // Starts a planned stop: the worker hands over its shards and accepts no leadership.
   void begin_shutdown();
   // True when the worker has handed over every shard that it can, and has answered every send.

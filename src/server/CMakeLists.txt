@@ -2,6 +2,7 @@ find_package(prometheus-cpp REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
 add_component(server tideline_config tideline_net tideline_protocol tideline_storage tideline_migration
               tideline_proto tideline_health_proto tideline_replica_proto tideline_topology_proto
+              tideline_retention_proto
               gRPC::grpc++_reflection prometheus-cpp::core spdlog::spdlog)
 target_compile_definitions(tideline_server PRIVATE TIDELINE_VERSION="${PROJECT_VERSION}")
 

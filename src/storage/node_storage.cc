@@ -9,6 +9,7 @@
 #include "storage/io/checksum.h"
 #include "storage/log/log_scan.h"
 #include "storage/log/worker_log.h"
+#include "storage/log_purger.h"
 #include "storage/removal_detector.h"
 #include "storage/replica_exporter.h"
 #include "storage/scrubber.h"
@@ -133,6 +134,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_compacted_bytes_total", "Table bytes written by compactions.", store.compacted_bytes);
     add("store_purged_tables_total", "Tables that purges have rewritten or removed.",
         store.purged_table_count);
+    add("store_expired_tables_total", "Tables that were removed unread, because all their rows had expired.",
+        store.expired_table_count);
     add("store_background_reads_total", "Reads that memory could not answer.", store.background_read_count);
     add("store_scans_total", "Completed scans.", store.scan_count);
     add("store_snapshot_sent_bytes_total", "Snapshot bytes served.", store.snapshot_sent_bytes);
@@ -357,7 +360,9 @@ class DiskNodeStorage final : public NodeStorage {
 
   void run_timer(const std::stop_token& stop_token) {
     const std::chrono::milliseconds timeout = config_.options.snapshot_timeout;
+    LogPurger log_purger(timeout / 2);
     while (sleep_unless_stopped(stop_token, timeout / 4)) {
+      log_purger.advance_purge(*log_, stores_, LogPurger::Clock::now());
       for (auto& [shard, store] : stores_) store.run_maintenance(timeout);
       replica_exporter_.release_checkpoints(timeout);
       log_->start_retirement();

@@ -14,6 +14,6 @@ function(add_python_test name)
 endfunction()
 
 foreach(suite IN ITEMS cluster_id commands documentation expressions failover import ipv6 python_library
-                       recipes request_ids resends reused_ids snapshots tutorial)
+                       recipes request_ids resends retention reused_ids snapshots tutorial)
   add_python_test(${suite} test_${suite}.py)
 endforeach()

@@ -83,6 +83,7 @@ TEST_F(GoldenMessagesTest, EveryMessageKeepsItsSchemaAndEncoding) {
   check_subsystem("commit", CommitMessages());
   check_subsystem("snapshot_read", SnapshotReadMessages());
   check_subsystem("restart", RestartMessages());
+  check_subsystem("retention", RetentionMessages());
   EXPECT_EQ(checked_message_count_, count_messages(AllMessages())) << "this test omits a subsystem";
 }
 

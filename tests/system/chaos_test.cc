@@ -17,6 +17,7 @@ TEST_F(ChaosTest, RandomFaultsLeaveValidHistory) {
                   .log = [](std::string_view line) { std::cout << line << std::endl; }});
   EXPECT_GT(result.statistics.committed_count, 0U);
   EXPECT_THAT(result.fault_counts, testing::Not(testing::IsEmpty()));
+  EXPECT_GT(result.expired_send_count, 0U);
   // Moved leaders return to their preferred nodes.
   const Topology& topology = cluster_->get_topology();
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {

@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "chaos/retention_load.h"
+
 namespace tideline::chaos {
 namespace {
 
@@ -48,7 +50,10 @@ LocalClusterOptions apply_chaos_defaults(LocalClusterOptions options) {
 ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) {
   const AdminClient admin(cluster.get_config());
   FaultInjector injector(cluster, options.load.seed, options.recovery_timeout, options.log);
-  CheckedLoad load(cluster.get_config(), options.load);
+  RetentionLoad retention_load(cluster.get_config(), options.load.seed, options.recovery_timeout);
+  LoadOptions load_options = options.load;
+  load_options.request_time = checker::kUnexpiringRequestTime;
+  CheckedLoad load(cluster.get_config(), load_options);
   CounterSamples samples;
   for (const auto end_time = Clock::now() + options.duration; Clock::now() < end_time;) {
     injector.run_episode();
@@ -60,6 +65,7 @@ ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) 
   options.log("reading all data, checking the history and comparing the replicas");
   ChaosResult result;
   injector.run_supervised([&] { result.statistics = load.finish_and_check(options.recovery_timeout); });
+  injector.run_supervised([&] { result.expired_send_count = retention_load.finish_and_check(); });
   injector.compare_replicas();
   samples.take_sample(admin);
   result.fault_counts = injector.get_fault_counts();

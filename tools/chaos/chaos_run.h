@@ -20,6 +20,8 @@ struct ChaosOptions {
 
 struct ChaosResult {
   checker::CheckStatistics statistics;
+  // The sends of the RetentionLoad that were older than the retention.
+  uint64_t expired_send_count = 0;
   std::map<std::string, int> fault_counts;
   // Server counters, such as "snapshots_installed". Events of a process since its last sample are missing.
   std::map<std::string, uint64_t> server_counters;
@@ -28,7 +30,7 @@ struct ChaosResult {
 // Sets what `options` leaves unset to small buffers, so that short faults lead to log reads and snapshots.
 LocalClusterOptions apply_chaos_defaults(LocalClusterOptions options);
 
-// Injects random faults into `cluster`.
+// Injects random faults into `cluster`, and sets a retention of a few seconds, which stays.
 ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options);
 // Injects no faults. Those that come from outside must end within the recovery timeout after the duration.
 ChaosResult run_without_faults(const ClusterConfig& config, const ChaosOptions& options);

@@ -114,6 +114,7 @@ std::vector<checker::OutgoingSend> CheckedLoad::take_sends(int new_request_count
 void CheckedLoad::submit_send(const checker::OutgoingSend& send) {
   client::RequestOptions options{send.transaction.request_id, kCallTimeout, random_.draw_chance(25)};
   options.id_partition = send.transaction.id_partition;
+  if (options_.request_time != 0) options.request_time.emplace(Duration(options_.request_time));
   if (send.transaction.id_scope == IdScope::kPartition) options.id_scope = client::IdScope::kPartition;
   const ReadOptions& read_options = send.transaction.read_options;
   const Token token = TokenCodec(config_.cluster_id).encode_token(read_options.clock);

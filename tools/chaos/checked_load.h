@@ -27,6 +27,8 @@ struct LoadOptions {
   uint64_t seed = 0;
   // New requests per second. Fewer start while two seconds' worth of them are pending.
   int rate = 500;
+  // Transaction::request_time of every request.
+  uint64_t request_time = 0;
 };
 
 class CheckedLoad {

@@ -227,6 +227,7 @@ Answer convert_result(const client::Result& result, std::string& result_bytes) {
     answer.clock =
         read_big_endian(std::string_view(result.token).substr(result.token.size() - sizeof(uint64_t)));
   answer.verdict.results = result_bytes;
+  if (result.has_expired_results) answer.verdict.results = kExpiredResults;
   answer.verdict.stamp = convert_stamp(result.stamp);
   answer.verdict.reject_reason = static_cast<RejectReason>(result.reject_reason);
   answer.verdict.failed_operation = static_cast<uint16_t>(result.failed_operation);

@@ -21,8 +21,10 @@ LogCursor::LogCursor(EpochIndex index, const std::string& metadata) {
   last_epoch_ = {terms->cuts.back().term, terms->term_ids.back(), index};
 }
 
-LogCursor LogCursor::start_new_log(TermId term_id, uint64_t clock) {
+LogCursor LogCursor::start_new_log(TermId term_id, uint64_t clock, const Horizons& horizons) {
   std::string payload = encode(EpochHeader());
+  if (horizons.clock != 0)
+    append_delimited(payload, RetentionRecord::kKind, RetentionRecord{.horizons = horizons});
   append_delimited(payload, ClockRecord::kKind, ClockRecord{clock});
   LogCursor cursor;
   cursor.apply_epoch({.index = 1, .term = 1, .payload = std::make_shared<const std::string>(payload)});

@@ -14,8 +14,9 @@ class LogCursor {
  public:
   // `metadata` is the encoded CheckpointMetadata at `index`.
   LogCursor(EpochIndex index, const std::string& metadata);
-  // Returns the end of a new log whose only epoch, in term 1, has logged `clock`.
-  static LogCursor start_new_log(TermId term_id, uint64_t clock);
+  // Returns the end of a new log whose only epoch, in term 1, has logged `clock` and `horizons`. It has no
+  // retention policy, so nothing more expires.
+  static LogCursor start_new_log(TermId term_id, uint64_t clock, const Horizons& horizons = {});
 
   // Applies the next epoch, and passes its confirmed rows to `write_row`. The cursor is unusable if it
   // throws.
@@ -27,6 +28,7 @@ class LogCursor {
   const LogState& get_state() const { return state_; }
   // No row so far has a higher clock.
   uint64_t get_logged_clock() const { return state_.get_clock(); }
+  const Horizons& get_horizons() const { return state_.get_retention().horizons; }
   // No later transaction has this clock or a lower one. It visits every open record.
   uint64_t compute_resolved_clock() const;
   // Returns what the constructor needs to continue here. It has only the last term, and no membership.

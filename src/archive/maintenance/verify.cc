@@ -125,8 +125,9 @@ class Verifier {
     LogCursor cursor(manifest.index, manifest.metadata);
     ArchiveSource source(archive_, shard.logs);
     replay_to_index(cursor, source, index, [&](const RowKey& key, const Value& value, const RowVersion&) {
-      store.write_row(key, value);
+      store.write_row(key, value, cursor.get_horizons());
     });
+    store.set_horizons(cursor.get_horizons());
     uint64_t digest = 0;
     store.visit_rows([&](Tree tree, std::string_view key, std::string_view value) {
       digest = hash_bytes(value, hash_bytes(key, digest + tree));

@@ -54,7 +54,8 @@ OfflineStore::OfflineStore(const Path& directory, const FileOwner& owner, const 
       }),
       context_(file_system_, stop_signal_, MemoryBudget(kMemoryBudgetBytes)),
       scheduler_member_(context_.checkpoint_scheduler.add_member([] {})),
-      checkpoint_(std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata})) {
+      checkpoint_(std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata})),
+      horizons_(std::make_shared<const Horizons>(manifest.horizons)) {
   context_.file_owner = owner;
   create_directory(file_system_, directory);
   write_manifest_file(context_, directory, absl::Cord(encode_manifest(manifest)));
@@ -77,12 +78,29 @@ void OfflineStore::write_row(const RowKey& key, const Value& value) {
   flush_buffer(*full_buffer);
 }
 
-void OfflineStore::flush_buffer(const WriteBuffer& buffer) {
-  if (buffer.get_row_count() == 0) return;
+void OfflineStore::set_horizons(const Horizons& horizons) {
   const std::lock_guard lock(flush_mutex_);
+  has_new_checkpoint_ |= horizons != *horizons_;
+  horizons_ = std::make_shared<const Horizons>(horizons);
+}
+
+Horizons OfflineStore::get_horizons() {
+  const std::lock_guard lock(flush_mutex_);
+  return *horizons_;
+}
+
+void OfflineStore::set_metadata(std::string metadata) {
+  const std::lock_guard lock(flush_mutex_);
+  has_new_checkpoint_ = true;
+  checkpoint_ = std::make_shared<const Checkpoint>(Checkpoint{checkpoint_->index, std::move(metadata)});
+}
+
+void OfflineStore::flush_buffer(const WriteBuffer& buffer) {
+  const std::lock_guard lock(flush_mutex_);
+  if (!std::exchange(has_new_checkpoint_, false) && buffer.get_row_count() == 0) return;
   for (check_compactions(); versions_->get_version()->is_backlogged; check_compactions())
     std::this_thread::sleep_for(kBacklogPollInterval);
-  versions_->flush_buffer(buffer, checkpoint_, [] {});
+  versions_->flush_buffer(buffer, checkpoint_, horizons_, [] {});
 }
 
 void OfflineStore::visit_rows(absl::FunctionRef<void(Tree, std::string_view, std::string_view)> visit) {

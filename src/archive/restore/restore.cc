@@ -57,9 +57,7 @@ class Restore {
         bases_(catalog.select_bases(clock)),
         topology_(config.make_topology()),
         // Replicas with different term ids would refuse each other.
-        metadata_(
-            LogCursor::start_new_log(static_cast<TermId>(hash_bytes(config.cluster_id, clock)) | 1, clock)
-                .encode_metadata()),
+        term_id_(static_cast<TermId>(hash_bytes(config.cluster_id, clock)) | 1),
         nodes_(std::move(nodes)),
         directories_(config.nodes.size()) {
     run_in_parallel(nodes_.size(), kRequestThreadCount, [&](size_t index) {
@@ -94,8 +92,18 @@ class Restore {
   // Replaces the checkpoint, and with it the old cluster's terms, members and open records.
   Manifest reset_checkpoint(Manifest manifest) const {
     manifest.index = manifest.snapshot_index = 1;
-    manifest.metadata = metadata_;
+    manifest.metadata = LogCursor::start_new_log(term_id_, clock_).encode_metadata();
+    manifest.purged_scope = {};
     return manifest;
+  }
+
+  // Data that has expired may be partly gone, so a resend that the old cluster would refuse stays refused.
+  void keep_horizons(Horizons horizons, OfflineStore& store) const {
+    // The replay may have passed clock_. No old log is left to purge.
+    if (horizons.clock != 0) horizons.clock = clock_;
+    horizons.purge = {};
+    store.set_horizons(horizons);
+    store.set_metadata(LogCursor::start_new_log(term_id_, clock_, horizons).encode_metadata());
   }
 
   // Returns a store in `directory` with the snapshot of the archived `shard`.
@@ -107,8 +115,10 @@ class Restore {
     LogCursor cursor(manifest.index, manifest.metadata);
     ArchiveSource source(archive_, catalog_.shards[shard].logs);
     replay_to_clock(
-        cursor, source, clock_, [&](const RowKey& key, const Value& value) { store->write_row(key, value); },
+        cursor, source, clock_,
+        [&](const RowKey& key, const Value& value) { store->write_row(key, value, cursor.get_horizons()); },
         [&](size_t byte_count) { progress.add_bytes(byte_count); });
+    keep_horizons(cursor.get_horizons(), *store);
     return store;
   }
 
@@ -150,31 +160,39 @@ class Restore {
       stores[shard] = std::make_unique<OfflineStore>(
           directory.get_store_directory(shard), directory.get_owner(), reset_checkpoint({}), buffer_bytes);
     });
-    route_rows(stores);
+    const Horizons horizons = route_rows(stores);
     Progress progress("writing", shards_.size(), "new shards");
     run_in_parallel(shards_.size(), choose_thread_count(), [&](size_t index) {
+      keep_horizons(horizons, *stores[shards_[index]]);
       copy_to_replicas(shards_[index], std::move(stores[shards_[index]]));
       progress.finish_item();
     });
   }
 
-  void route_rows(const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
+  // Returns the highest horizons of the archived shards.
+  Horizons route_rows(const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
+    std::vector<Horizons> shard_horizons(bases_.size());
     Progress progress("reading", bases_.size(), "archived shards");
     run_in_parallel(bases_.size(), choose_thread_count(), [&](size_t shard) {
       const RestoredDirectory& directory = *directories_[nodes_[shard % nodes_.size()]];
       const Path path = directory.get_scratch_directory() / std::to_string(shard);
-      load_shard(static_cast<ShardId>(shard), path, directory.get_owner(), progress)
-          ->visit_rows([&](Tree tree, std::string_view stored_key, std::string_view encoded_value) {
-            const RowKey key = decode_stored_key(tree, stored_key);
-            Value value;
-            if (!decode(encoded_value, value))
-              throw_error("a table of shard {} has a malformed value", shard);
-            if (const auto& store = stores[topology_.find_shard(key.partition, key.partition_hash)])
-              store->write_row(key, value);
-          });
+      std::unique_ptr<OfflineStore> source =
+          load_shard(static_cast<ShardId>(shard), path, directory.get_owner(), progress);
+      shard_horizons[shard] = source->get_horizons();
+      source->visit_rows([&](Tree tree, std::string_view stored_key, std::string_view encoded_value) {
+        const RowKey key = decode_stored_key(tree, stored_key);
+        Value value;
+        if (!decode(encoded_value, value)) throw_error("a table of shard {} has a malformed value", shard);
+        if (const auto& store = stores[topology_.find_shard(key.partition, key.partition_hash)])
+          store->write_row(key, value);
+      });
+      source.reset();
       remove_path(path);
       progress.finish_item();
     });
+    Horizons horizons;
+    for (const Horizons& other : shard_horizons) horizons.merge_horizons(other);
+    return horizons;
   }
 
   const Archive& archive_;
@@ -183,8 +201,7 @@ class Restore {
   // Indexed by the archived ShardId.
   const std::vector<BaseName> bases_;
   const Topology topology_;
-  // That of every new checkpoint.
-  const std::string metadata_;
+  const TermId term_id_;
   const std::vector<NodeId> nodes_;
   // Indexed by NodeId. Null unless the node is in nodes_.
   std::vector<std::unique_ptr<RestoredDirectory>> directories_;

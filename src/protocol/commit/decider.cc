@@ -278,7 +278,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
 bool Decider::fill_id_partition(PendingAttempt& pending, Evaluation& evaluation) {
   const std::optional<ShardId> shard =
       evaluation.has_empty_id_partition ? get_shard() : pending.tally.get_empty_id_shard();
-  if (!shard.has_value()) return true;
+  if (!shard.has_value() || evaluation.verdict.outcome == Outcome::kExpired) return true;
   if (admission_.lacks_disk_space(*shard, /*adds_data=*/false)) {
     abort_attempt(pending, Cause::kDiskFull);
     return false;

@@ -240,7 +240,7 @@ void Origin::keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) co
 
 void Origin::finish_locally(OriginPiece& piece, Evaluation& evaluation) {
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
-  if (is_stored && evaluation.has_empty_id_partition) {
+  if (is_stored && evaluation.has_empty_id_partition && evaluation.finding != Finding::kExpired) {
     if (admission_.lacks_disk_space(shard_, /*adds_data=*/false)) return piece.on_aborted({Cause::kDiskFull});
     executor_.fill_id_partition(evaluation.effects, evaluation.verdict, evaluation.dependencies);
   } else if (piece.split.is_write && !is_stored &&

@@ -48,6 +48,11 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
 
 Evaluation* Evaluator::try_evaluate_without_keys(PieceContent& content, const LockPlan& lock_plan) {
   if (!keyless_evaluator_.is_eligible(content, lock_plan)) return nullptr;
+  const auto has_item_expired = [&](const Operation& operation) {
+    return expiry_.horizons.has_item_expired(operation.item);
+  };
+  if (has_request_expired(content) || std::ranges::any_of(content.operations, has_item_expired))
+    return nullptr;
   begin_evaluation(content, lock_plan);
   if (!keyless_evaluator_.run_operations(content, takes_locks_, effects_, results_, *evaluation_))
     return nullptr;
@@ -130,18 +135,23 @@ bool Evaluator::check_request_rows() {
     Key& key = *row.key;
     if (!observer_.check_lock(key, LockMode::kRead) || !observer_.load_value(key)) return false;
     const Value value = key.versions.get_value();
-    if (!value.is_present()) {
+    RequestRowValue stored;
+    TIDELINE_CHECK(!value.is_present() || decode(value.bytes, stored));
+    if (!value.is_present() ||
+        apply_expiry(expiry_.horizons, content_->request_id.id, stored) == RowExpiry::kRow) {
       record_absent_row(row);
       continue;
     }
-    RequestRowValue stored;
-    TIDELINE_CHECK(decode(value.bytes, stored));
     const Finding finding = classify_row(content_->request_id, row.role, stored.header);
     if (finding <= evaluation_->finding) continue;
     if (!observer_.observe_exact_write(key)) return false;
     evaluation_->finding = finding;
     evaluation_->verdict = make_finding_verdict(content_->request_id, finding, row.partition_name.name,
                                                 stored.verdict, results_);
+  }
+  if (has_request_expired(*content_) && evaluation_->finding < Finding::kExpired) {
+    evaluation_->finding = Finding::kExpired;
+    evaluation_->verdict = {.outcome = Outcome::kExpired};
   }
   if (evaluation_->finding == Finding::kNone) {
     if (!content_->is_look_up) return check_request_readers();
@@ -198,6 +208,11 @@ bool Evaluator::run_operation(const PieceOperation& operation) {
   Key& key = *operation.key;
   Access& access = accesses_.find_or_create_access(key, operation.mode);
   if (!std::exchange(access.is_acquired, true)) {
+    if (expiry_.horizons.has_item_expired(operation.item)) [[unlikely]] {
+      // It is absent, whether or not the store still has it.
+      access.has_value = true;
+      if (access.mode == LockMode::kDelta) access.mode = LockMode::kWrite;
+    }
     if (!observer_.check_lock(key, access.mode)) return false;
     if (access.mode != LockMode::kRead && !observer_.check_range_locks(key)) return false;
     if (operation.prefix_key.get() != nullptr) {
@@ -377,7 +392,8 @@ void Evaluator::append_request_effects() {
       effects_.append_effect({.kind = EffectKind::kRequest,
                               .partition = partition,
                               .item = request_id.id,
-                              .request_header = {*kind, get_stored_scope(request_id.scope), digest}});
+                              .request_header = {*kind, get_stored_scope(request_id.scope), digest,
+                                                 expiry_.get_future_time(request_id)}});
     } else if (may_lock_request_id_ && row.role != RowRole::kShadow) {
       // No send stores a shadow row, so its absence needs no lock.
       effects_.append_effect({EffectKind::kReadRequest, partition, request_id.id});

@@ -11,6 +11,7 @@
 #include "protocol/execution/keyless_evaluator.h"
 #include "protocol/execution/piece_loader.h"
 #include "protocol/execution/range_reader.h"
+#include "protocol/retention/expiry_check.h"
 
 namespace tideline {
 
@@ -25,7 +26,7 @@ class Evaluator {
         keyless_evaluator_(std::move(keyless_evaluator)),
         digest_salt_(digest_salt),
         read_clock_(std::move(read_clock)),
-        range_reader_(observer, accesses_) {}
+        range_reader_(observer, accesses_, expiry_.horizons) {}
 
   // The result is valid until the next call, and while `content` exists.
   Evaluation& evaluate_piece(PieceContent& content, const LockPlan& lock_plan);
@@ -35,6 +36,7 @@ class Evaluator {
   void reject_evaluation(const Verdict& rejection);
   // Invalidates the last evaluation, and frees the buffers that a large piece has grown.
   void release_large_buffers();
+  ExpiryCheck& get_expiry_check() { return expiry_; }
 
  private:
   void begin_evaluation(PieceContent& content, const LockPlan& lock_plan);
@@ -59,6 +61,10 @@ class Evaluator {
   // Returns the request rows that the piece stores or locks. After a finding, that is at most its
   // id_partition.
   std::span<const RequestRow> get_claimed_request_rows() const;
+  bool has_request_expired(const PieceContent& content) {
+    return !content.request_rows.empty() && !content.is_look_up &&
+           expiry_.has_request_expired(content.request_id);
+  }
   void record_absent_row(const RequestRow& row);
   void append_request_effects();
   void append_effect(const Key& key, Effect effect);
@@ -68,6 +74,7 @@ class Evaluator {
   KeylessEvaluator keyless_evaluator_;
   const uint32_t digest_salt_;
   const std::function<uint64_t()> read_clock_;
+  ExpiryCheck expiry_;
   AccessTable accesses_;
   RangeReader range_reader_;
 

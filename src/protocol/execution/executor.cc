@@ -61,7 +61,9 @@ void Executor::fill_id_partition(const EffectList& effects, const Verdict& answe
   EffectWriter writer;
   TIDELINE_CHECK(visit_effects(effects, [&](const Effect& effect, uint64_t /*partition_hash*/) {
     if (effect.kind != EffectKind::kRequest || writer.get_list().count > 0) return;
-    const std::string row = encode_fill_row(effect.request_header.scope, answer);
+    // The row keeps the stamp of `answer`, but must last as long as one that this send had stored itself.
+    const uint64_t time = std::max(effect.request_header.future_time, get_clock() + kMaxUnstoredLeadUs);
+    const std::string row = encode_fill_row(effect.request_header.scope, answer, time);
     writer.append_effect({EffectKind::kCopiedRequest, effect.partition, effect.item, Value::make_bytes(row)});
   }));
   // The record has a new stamp, so no row appears below a resolved clock. It is a rejection, so no reader of

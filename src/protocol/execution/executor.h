@@ -76,6 +76,7 @@ class Executor {
   }
 
   uint64_t get_clock() const { return builder_.get_clock(); }
+  ExpiryCheck& get_expiry_check() { return evaluator_.get_expiry_check(); }
   void advance_clock(uint64_t clock) { builder_.advance_clock(clock); }
   // Returns the memory of the open epoch and of the writes in the overlay.
   size_t get_executed_bytes() const { return builder_.get_size() + write_sets_.get_memory_bytes(); }

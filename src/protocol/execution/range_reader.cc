@@ -111,7 +111,7 @@ bool RangeReader::read_loaded_part(const PieceOperation& scan, const ItemRange& 
       row->is_used = true;
       value = row->value;
     }
-    if (!value.has_value() || !value->is_present()) {
+    if (!value.has_value() || !value->is_present() || horizons_.has_item_expired(item)) {
       hide_item(item);
       continue;
     }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "model/horizons.h"
 #include "protocol/execution/access_table.h"
 #include "protocol/execution/key_observer.h"
 #include "protocol/execution/range_cursor.h"
@@ -24,7 +25,8 @@ class RangeReader {
     ItemRange covered_range;
   };
 
-  RangeReader(KeyObserver& observer, AccessTable& accesses) : observer_(observer), accesses_(accesses) {}
+  RangeReader(KeyObserver& observer, AccessTable& accesses, const Horizons& horizons)
+      : observer_(observer), accesses_(accesses), horizons_(horizons) {}
 
   void begin_evaluation(PieceContent& content);
   bool read_range(const PieceOperation& scan);
@@ -58,6 +60,7 @@ class RangeReader {
 
   KeyObserver& observer_;
   AccessTable& accesses_;
+  const Horizons& horizons_;
   PieceContent* content_ = nullptr;
   absl::flat_hash_map<const Partition*, PartitionState> partitions_;
   // Of the scan in progress.

@@ -10,6 +10,7 @@
 #include "protocol/messages/relay.h"
 #include "protocol/messages/replication.h"
 #include "protocol/messages/restart.h"
+#include "protocol/messages/retention.h"
 #include "protocol/messages/snapshot_read.h"
 #include "protocol/messages/status.h"
 
@@ -34,14 +35,15 @@ constexpr auto join_lists(MessageList<First...> /*first*/, MessageList<Second...
   return join_lists(MessageList<First..., Second...>(), others...);
 }
 
-// The types from 100 on are unassigned. Those below 128 take one byte.
+// The types below 128 take one byte.
 constexpr auto kAllMessages = join_lists(assign_types<1, 3>(RelayMessages()),           //
                                          assign_types<4, 15>(StatusMessages()),         //
                                          assign_types<16, 23>(DurabilityMessages()),    //
                                          assign_types<24, 55>(ReplicationMessages()),   //
                                          assign_types<56, 79>(CommitMessages()),        //
                                          assign_types<80, 95>(SnapshotReadMessages()),  //
-                                         assign_types<96, 99>(RestartMessages()));
+                                         assign_types<96, 99>(RestartMessages()),       //
+                                         assign_types<120, 127>(RetentionMessages()));
 
 template <typename Message, typename Handler>
 bool decode_and_handle(AtVersion at_version, std::string_view fields, const Handler& handle) {

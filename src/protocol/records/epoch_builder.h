@@ -70,6 +70,7 @@ class EpochBuilder {
 
   void set_membership(Membership membership) { header_.membership = std::move(membership); }
   void set_common_end(const LogEnd& common_end) { header_.common_end = common_end; }
+  void discard_templates() { encoder_.discard_templates(); }
 
   // Returns the open epoch, which the caller must append to its log, and opens the next one.
   Epoch seal_epoch(EpochIndex durable_index) {

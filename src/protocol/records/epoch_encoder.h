@@ -19,6 +19,8 @@ class EpochEncoder {
 
   // `records` is length-prefixed records. Only its capacity may change.
   std::string encode_epoch(EpochHeader header, ByteBuffer& records);
+  // Makes the next packed epoch replace the templates of all decoders.
+  void discard_templates() { bytes_since_restart_ = kRestartBytes; }
 
  private:
   struct Shape {

@@ -7,6 +7,8 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxPrefetchBytes = 8192;
+// In an encoded state, it precedes the RetentionRecord, if there is one. No open record has this id.
+constexpr uint8_t kRetentionMarker = 0;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -76,6 +78,9 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
         break;
       case RecordKind::kClock:
         if (!apply_clock(fields, first_id)) return false;
+        break;
+      case RecordKind::kRetention:
+        if (!fields.read_all(retention_)) return false;
         break;
       case RecordKind::kDigest:
         start_digest();
@@ -224,6 +229,7 @@ void LogState::visit_pending_writes(RecordId min_id,
 absl::Cord LogState::encode_state() const {
   absl::Cord state;
   std::string bytes = encode(next_record_id_, clock_, epoch_decoder_.encode_state());
+  if (retention_.horizons.clock != 0) append_encoded(bytes, kRetentionMarker, retention_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     append_encoded(bytes, id);
     for (const RecordBytes* record : {&open_record.record, &open_record.prepare}) {
@@ -250,6 +256,8 @@ bool LogState::decode_state(std::string_view bytes) {
       !epoch_decoder_.decode_state(epoch_decoder_state)) {
     return false;
   }
+  retention_ = {};
+  if (decoder.has_marker(kRetentionMarker, false) && !decoder.read(retention_)) return false;
   for (RecordId previous_id = 0, id = 0; !decoder.is_empty(); previous_id = id) {
     std::string_view record;
     std::string_view prepare;

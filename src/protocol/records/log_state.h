@@ -68,6 +68,7 @@ class LogState {
   RecordId get_next_record_id() const { return next_record_id_; }
   // Returns the logged clock. No applied row has a higher one, and every later stamp of this shard does.
   uint64_t get_clock() const { return clock_; }
+  const RetentionRecord& get_retention() const { return retention_; }
   // Returns the size of the records that this object has applied.
   uint64_t get_applied_bytes() const { return applied_bytes_; }
   size_t get_open_record_count() const { return open_records_.get_size(); }
@@ -106,6 +107,7 @@ class LogState {
   RecordId lowest_committed_prepare_ = UINT64_MAX;
   uint64_t clock_ = 0;
   uint64_t applied_bytes_ = 0;
+  RetentionRecord retention_;
   RowExpander row_expander_;
   // Valid only during apply_epoch.
   TransactionObserver* observer_ = nullptr;

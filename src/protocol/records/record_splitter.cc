@@ -70,6 +70,11 @@ class RecordSplitter::Visitor {
   struct FieldVisitor {
     void operator()(auto&... values) { (visit_field(values), ...); }
     bool has_trailing_field(bool /*is_set*/) const { return !parent.decoder_.is_empty(); }
+    bool has_marker(uint8_t marker, bool /*is_set*/) {
+      if (!parent.decoder_.get_remainder().starts_with(static_cast<char>(marker))) return false;
+      parent.append_field(StepKind::kConstant, marker, parent.read_value(marker));
+      return true;
+    }
 
     template <typename T>
     void visit_field(T& value) {

@@ -6,6 +6,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "model/horizons.h"
+#include "model/retention_settings.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/records/attempt.h"
 #include "protocol/records/effects.h"
@@ -25,7 +27,8 @@ enum class RecordKind : uint8_t {
   kClock,
   kDigest,
   kResolvedWrites,
-  kLast = kResolvedWrites
+  kRetention,
+  kLast = kRetention
 };
 
 // A participant has executed its piece and holds the locks of `effects`.
@@ -108,6 +111,19 @@ struct DigestRecord {
   static constexpr RecordKind kKind = RecordKind::kDigest;
 
   void visit_fields(auto& /*visit*/) {}
+};
+
+// Replaces the shard's state of retention. No write follows it in its epoch.
+struct RetentionRecord {
+  static constexpr RecordKind kKind = RecordKind::kRetention;
+  RetentionSettings settings;
+  // The time of day from which the horizons derive.
+  uint64_t trusted_clock = 0;
+  // The RetentionSettings::erasure_clock whose results must expire before the next purge.
+  uint64_t awaited_erasure_clock = 0;
+  Horizons horizons;
+
+  TIDELINE_FIELDS(settings, trusted_clock, awaited_erasure_clock, horizons)
 };
 
 }  // namespace tideline

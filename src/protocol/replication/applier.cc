@@ -36,6 +36,7 @@ Applier::Applier(const ReplicationContext& context, ShardId shard, EpochLog& log
       applied_index_(applied_index),
       durable_index_(applied_index) {
   report_checkpoint_clock();
+  store_.set_horizons(state_.get_retention().horizons);
   read_durable_index();
 }
 
@@ -75,12 +76,15 @@ void Applier::apply_epochs() {
     }
     const Epoch& epoch = *log_.find_epoch(++applied_index_);
     bool has_digest_record = false;
+    const uint64_t previous_clock = state_.get_clock();
     TIDELINE_CHECK(state_.apply_epoch(
         epoch,
         [&](const RowKey& key, const Value& value, const RowVersion& version) {
           store_.write_row(key, value, version);
         },
         [&] { has_digest_record = true; }));
+    if (const Horizons& horizons = state_.get_retention().horizons; horizons.clock > previous_clock)
+      store_.set_horizons(horizons);
     epoch_cache_.add_epoch(epoch, context_.clock.now);
     if (has_digest_record) start_digest();
   }
@@ -120,6 +124,7 @@ void Applier::restart_from_snapshot(const Checkpoint& checkpoint) {
   TIDELINE_CHECK(terms.has_value() && checkpoint.index > applied_index_);
   log_.restart_from_snapshot(std::move(terms).value_or(TermHistory()));
   report_checkpoint_clock();
+  store_.set_horizons(state_.get_retention().horizons);
   applied_index_ = checkpoint.index;
   durable_index_ = std::max(durable_index_, applied_index_);
 }

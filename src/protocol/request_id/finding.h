@@ -8,7 +8,7 @@
 namespace tideline {
 
 // A send executes only if all its rows give kNone. Otherwise the row with the greatest finding answers it,
-// and it stores at most the row of id_partition_fill.h. All findings between kNone and kDuplicate are id
+// and it stores at most the row of id_partition_fill.h. All findings between kNone and kExpired are id
 // conflicts.
 enum class Finding : uint8_t {
   kNone,
@@ -19,6 +19,9 @@ enum class Finding : uint8_t {
   kPrimaryRow,
   // The row in the send's id_partition, whose outcome `transact` takes for that of its own request.
   kIdPartitionRow,
+  // The shard may have dropped a row of the id (protocol/retention). It outranks the conflicts, because the
+  // remaining rows of an unchanged resend would make it one, and its caller would then choose a new id.
+  kExpired,
   // An earlier send had the same operations. A look-up that finds an outcome has this finding too.
   kDuplicate,
   kLast = kDuplicate,

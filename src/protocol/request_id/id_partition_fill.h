@@ -13,7 +13,7 @@
 namespace tideline {
 
 // Returns the encoded row for the empty id_partition of a send with `scope`. `answer` is the send's verdict
-// from make_finding_verdict.
-std::string encode_fill_row(StoredScope scope, const Verdict& answer);
+// from make_finding_verdict. `future_time` is as in RequestRowHeader.
+std::string encode_fill_row(StoredScope scope, const Verdict& answer, uint64_t future_time);
 
 }  // namespace tideline

@@ -30,11 +30,17 @@ enum class StoredScope : uint8_t {
 
 // The part of a row that is known before the decision.
 struct RequestRowHeader {
+  // No RequestRowKind has this value.
+  static constexpr uint8_t kFutureTimeMarker = 0x7F;
+
   RequestRowKind kind = RequestRowKind::kPrimary;
   StoredScope scope = StoredScope::kGlobal;
   RequestDigest digest;
+  // The declared time of a request from a clock that is ahead (protocol/retention/row_expiry.h), or 0.
+  uint64_t future_time = 0;
 
   void visit_fields(auto& visit) {
+    if (visit.has_marker(kFutureTimeMarker, future_time != 0)) visit(future_time);
     visit(kind, scope);
     if (kind == RequestRowKind::kPrimary) visit(digest.salt, digest.value);
   }

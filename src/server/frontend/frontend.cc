@@ -9,6 +9,7 @@
 #include "server/frontend/feed_directory.h"
 #include "server/frontend/reflection_limit.h"
 #include "server/frontend/replica_service.h"
+#include "server/frontend/retention_service.h"
 #include "server/runtime/memory_plan.h"
 #include "server/topology/topology_service.h"
 
@@ -85,6 +86,8 @@ absl::Status Frontend::start_serving() {
   builder.RegisterService(replica_service_.get()).RegisterService(feed_directory_.get());
   topology_service_ = make_topology_service(runtime_, services_.authorizer);
   builder.RegisterService(topology_service_.get());
+  retention_service_ = make_retention_service(runtime_, services_.authorizer);
+  builder.RegisterService(retention_service_.get());
   while (queues_.size() < statistics.size()) queues_.push_back(builder.AddCompletionQueue());
   server_ = builder.BuildAndStart();
   if (server_ == nullptr)

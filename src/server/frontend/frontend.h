@@ -33,6 +33,7 @@ class Frontend {
   std::unique_ptr<FeedDirectory> feed_directory_;
   std::unique_ptr<grpc::Service> replica_service_;
   std::unique_ptr<grpc::Service> topology_service_;
+  std::unique_ptr<grpc::Service> retention_service_;
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues_;
   std::unique_ptr<grpc::Server> server_;
   std::vector<std::unique_ptr<FrontendThread>> threads_;

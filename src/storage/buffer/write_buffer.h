@@ -56,6 +56,8 @@ class WriteBuffer {
   uint64_t get_max_request_prefix() const { return max_request_prefix_; }
   // The highest clock of an item, or 0.
   uint64_t get_max_clock() const { return max_clock_; }
+  // For a change of the items that has no row, such as an expiry.
+  void raise_max_clock(uint64_t clock) { max_clock_ = std::max(max_clock_, clock); }
   // No row follows.
   void close_buffer();
   // Reports the memory of a closed buffer to `budget` instead of the scheduler. Returns false if it does not

@@ -29,6 +29,7 @@ struct StoreCounters {
   std::atomic<uint64_t> flushed_bytes = 0;
   std::atomic<uint64_t> compacted_bytes = 0;
   std::atomic<uint64_t> purged_table_count = 0;
+  std::atomic<uint64_t> expired_table_count = 0;
   std::atomic<uint64_t> background_read_count = 0;
   std::atomic<uint64_t> scan_count = 0;
   std::atomic<uint64_t> snapshot_sent_bytes = 0;

@@ -172,7 +172,7 @@ void NodeLog::write_frame(LogSequence sequence, bool is_relocation) {
 // of idle leaders do not use up the space that deletes need.
 bool NodeLog::is_roll_due() {
   const uint64_t end_offset = writer_.get_end_offset();
-  if (end_offset >= segment_bytes_) return true;
+  if (end_offset >= segment_bytes_ || is_purge_roll_due_) return true;
   if (end_offset < std::max(space_check_offset_, kSpaceCheckBytes)) return false;
   // A recycled file is used to its end.
   space_check_offset_ = writer_.get_file_bytes();
@@ -185,8 +185,10 @@ void NodeLog::roll_segment() {
   space_check_offset_ = 0;
   std::unique_lock lock(index_mutex_);
   const SegmentHeader header = index_.make_next_segment_header();
+  if (is_purge_roll_due_.exchange(false) && purge_) purge_->segment_number = header.number;
+  const bool reuses_spare_file = !purge_;
   lock.unlock();
-  const uint64_t end_offset = writer_.start_segment(header, get_synced_sequence());
+  const uint64_t end_offset = writer_.start_segment(header, get_synced_sequence(), reuses_spare_file);
   writer_.publish_segment();
   local_witness_.record_sync(writer_.get_salt(), get_synced_sequence());
   lock.lock();
@@ -258,6 +260,29 @@ void NodeLog::start_retirement() {
   retirement_pool_.post_task([this] { retire_segments(); });
 }
 
+void NodeLog::start_purge() {
+  const std::lock_guard lock(index_mutex_);
+  purge_ = Purge();
+  is_purge_roll_due_ = true;
+}
+
+bool NodeLog::finish_purge() {
+  std::unique_lock lock(index_mutex_);
+  if (!purge_) return true;
+  if (purge_->segment_number == 0) return false;
+  purge_->is_removing = true;
+  std::map<ShardId, EpochIndex> pinning_indexes;
+  for (const auto& [shard, log] : index_.shards) {
+    const EpochLocation* location = log.find_location(log.checkpoint_index + 1);
+    if (location != nullptr && index_.get_segment(*location).number < purge_->segment_number)
+      pinning_indexes[shard] = log.checkpoint_index + 1;
+  }
+  lock.unlock();
+  for (const auto& [shard, index] : pinning_indexes) config_.request_checkpoint(shard, index);
+  start_retirement();
+  return false;
+}
+
 void NodeLog::retire_segments() {
   const Path spare_path = SegmentWriter::get_spare_path(config_.directory);
   const Path retired_path = get_retired_path(config_.directory);
@@ -276,7 +301,16 @@ void NodeLog::retire_segments() {
         Clock::now() < index_.segments.front().needed_until ? catch_up_bytes : retention_bytes;
     const bool is_over_limit = index_.get_retained_bytes() + advance_bytes > max_bytes ||
                                index_.get_memory_bytes() > config_.budget.log_index;
-    if (!is_over_limit || index_.is_oldest_segment_pinned()) return;
+    const bool is_purging = purge_ && purge_->is_removing;
+    if (is_purging && index_.segments.front().number >= purge_->segment_number) {
+      lock.unlock();
+      remove_path(spare_path);
+      sync_directory(file_system_, config_.directory);
+      lock.lock();
+      return purge_.reset();
+    }
+    const bool is_purged = is_purging && Clock::now() >= index_.segments.front().needed_until;
+    if ((!is_over_limit && !is_purged) || index_.is_oldest_segment_pinned()) return;
     const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
     lock.unlock();
     retirement_lock.unlock();

@@ -97,6 +97,11 @@ class NodeLog {
   void retain_epochs(ShardId shard, EpochIndex first_index);
   // Starts to recycle the segments that are no longer needed.
   void start_retirement();
+  // Ends the current segment at the next write, and recycles no file until the purge is finished.
+  void start_purge();
+  // Starts to remove the segments up to that one, as far as checkpoints and followers permit. The caller
+  // repeats it until it returns true, when no file has their bytes.
+  bool finish_purge();
   // A Scrubber::Task.
   void verify_segments(absl::FunctionRef<void(size_t)> on_read) const;
   // Throws if the file of a segment is missing.
@@ -155,6 +160,14 @@ class NodeLog {
   std::condition_variable has_synced_;
   LogIndex index_;
   Statistics statistics_;
+  // Between start_purge and its end.
+  struct Purge {
+    // The first segment that stays, or 0 until the writer has started it.
+    uint64_t segment_number = 0;
+    bool is_removing = false;
+  };
+  std::optional<Purge> purge_;
+  std::atomic<bool> is_purge_roll_due_ = false;
 
   ThreadPool read_pool_;
   ThreadPool retirement_pool_;

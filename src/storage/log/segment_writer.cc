@@ -24,14 +24,15 @@ void SegmentWriter::remove_unpublished_files(const Path& directory) {
   remove_path(directory / kUnpublishedName);
 }
 
-uint64_t SegmentWriter::start_segment(SegmentHeader header, LogSequence sequence) {
+uint64_t SegmentWriter::start_segment(SegmentHeader header, LogSequence sequence, bool reuses_spare_file) {
   header.owner = owner_.identity;
   header.start_id = owner_.start_id;
   path_ = directory_ / kUnpublishedName;
   number_ = header.number;
   salt_ = generate_unique_id();
   end_offset_ = 0;
-  if (path_exists(get_spare_path(directory_))) rename_path(get_spare_path(directory_), path_);
+  if (reuses_spare_file && path_exists(get_spare_path(directory_)))
+    rename_path(get_spare_path(directory_), path_);
   // Overwriting the file would destroy a copy that was made with hard links.
   if (has_other_links(path_)) remove_path(path_);
   file_ = std::make_unique<File>(file_system_, path_, O_RDWR | O_CREAT | O_DIRECT);

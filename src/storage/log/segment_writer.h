@@ -20,7 +20,7 @@ class SegmentWriter {
 
   // Writes the header of a new segment, and returns the offset after it. Recovery ignores the segment until
   // publish_segment, so a published header is never torn.
-  uint64_t start_segment(SegmentHeader header, LogSequence sequence);
+  uint64_t start_segment(SegmentHeader header, LogSequence sequence, bool reuses_spare_file = true);
   void publish_segment();
 
   // Returns the memory for the body of the next frame.

@@ -28,6 +28,7 @@ std::string PointRead::read_value(const Version& version) const {
 }
 
 std::optional<std::string> VersionedRead::read_value(const Version& version, ScanBudget& budget) const {
+  if (has_expired) return encode(Value{});
   ValueResolver resolver(clock);
   std::string storage;
   for (const ItemChain& chain : chains) {
@@ -71,6 +72,7 @@ std::optional<std::string> RangeScan::read_entries(const Version& version, ScanB
   for (size_t count = 0; count < max_entries && entries.size() <= max_bytes && rows.advance_row();) {
     const size_t row_bytes = rows.get_key().size() + rows.get_value().size();
     if (!budget.add_work(1 + row_bytes / ScanBudget::kBytesPerWorkUnit)) return std::nullopt;
+    if (horizons && horizons->has_item_expired(rows.get_key().substr(partition_prefix_size))) continue;
     if (rows.is_tombstone()) {
       ++budget.tombstone_count;
       continue;

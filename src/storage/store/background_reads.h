@@ -40,6 +40,7 @@ struct VersionedRead {
   std::string key;
   uint64_t clock = 0;
   ItemChainList chains;
+  bool has_expired = false;
 
   // Returns an encoded Value. Returns none if it exhausts `budget`.
   std::optional<std::string> read_value(const Version& version, ScanBudget& budget) const;
@@ -57,8 +58,10 @@ struct RangeScan {
   size_t max_bytes = 0;
   uint64_t clock = kLatestClock;
   ItemChainList chains;
+  // Null if no item has expired.
+  std::shared_ptr<const Horizons> horizons;
 
-  // Sets everything but `chains`.
+  // Sets everything but `chains` and `horizons`.
   static RangeScan from_request(const ScanRequest& request, uint64_t clock = kLatestClock);
   std::string_view get_partition_prefix() const {
     return std::string_view(range.begin).substr(0, partition_prefix_size);

@@ -54,6 +54,7 @@ class CompactionPlanner {
   void record_overflow(const RunWindow& window, uint64_t input_bytes, uint64_t min_output_bytes,
                        TimePoint start_time, TimePoint now);
   PurgeSchedule& get_purge_schedule() { return purge_schedule_; }
+  const PurgeSchedule& get_purge_schedule() const { return purge_schedule_; }
 
  private:
   struct Overflow {

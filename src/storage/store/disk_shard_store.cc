@@ -17,6 +17,8 @@ constexpr size_t kMinScanVisitsForCheckpoint = 1'000'000;
 // hide garbage or has this size, and a busy one flushes the former after this many reviews.
 constexpr size_t kMinIdleFlushBytes = size_t{1} << 20;
 constexpr size_t kMaxGarbageReviewCount = 40;
+// Reads at earlier clocks need all horizons since the last checkpoint.
+constexpr size_t kMaxHorizonChangeCount = 256;
 // A receiver keeps its files longer than a sender, since a later transfer can reuse them.
 constexpr int kReceiverTimeoutFactor = 10;
 constexpr std::chrono::milliseconds kSpaceRetryDelay(100);
@@ -50,6 +52,26 @@ DiskShardStore::DiskShardStore(StoreContext& context, const Path& directory, siz
       sender_(context, versions_),
       snapshot_request_(receiver_.make_request()) {
   replace_open_buffer({});
+  adopt_checkpoint_horizons();
+}
+
+void DiskShardStore::adopt_checkpoint_horizons() {
+  horizons_ = checkpoint_horizons_ = view_->version->horizons;
+  versioned_reader_.add_horizons(horizons_);
+}
+
+void DiskShardStore::set_horizons(const Horizons& horizons) {
+  if (horizons.clock == horizons_->clock) return;
+  horizons_ = std::make_shared<const Horizons>(horizons);
+  versioned_reader_.add_horizons(horizons_);
+  // The tables of the next checkpoint may lack items that are visible at earlier clocks.
+  if (!horizons.history.empty()) open_buffer_->raise_max_clock(horizons.clock);
+  is_garbage_checkpoint_due_ |=
+      ++horizon_change_count_ > kMaxHorizonChangeCount || horizons.is_far_ahead_of(*checkpoint_horizons_);
+}
+
+void DiskShardStore::complete_purge(const PurgeScope& log_scope) {
+  context_.maintenance_pool.post_task([this, log_scope] { versions_.complete_purge(log_scope); });
 }
 
 void DiskShardStore::request_checkpoint(EpochIndex index) {
@@ -146,6 +168,7 @@ void DiskShardStore::start_read(ReadId id, const RowKey& key) {
 void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   RangeScan scan = RangeScan::from_request(request);
   for (const auto& buffer : view_->buffers) buffer->enable_index();
+  if (!horizons_->history.empty()) scan.horizons = horizons_;
   scan.chains = view_->collect_item_chains(scan.range.begin);
   read_executor_.queue_read({id, std::move(scan), view_});
 }
@@ -177,11 +200,14 @@ void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
   ++started_checkpoint_count_;
   started_checkpoint_index_ = checkpoint.index;
   requested_checkpoint_index_ = 0;
+  checkpoint_horizons_ = horizons_;
+  horizon_change_count_ = 0;
   ++context_.counters.unfinished_table_job_count;
   // Without the barrier, a crash could leave replaced epochs in the log below the checkpoint.
   commit_queue_.post_task([this, buffer = view_->buffers.front(), barrier = hooks_.make_log_barrier(),
+                           horizons = horizons_,
                            checkpoint = std::make_shared<const Checkpoint>(std::move(checkpoint))] {
-    versions_.flush_buffer(*buffer, checkpoint, barrier);
+    versions_.flush_buffer(*buffer, checkpoint, horizons, barrier);
     --context_.counters.unfinished_table_job_count;
   });
   replace_open_buffer(view_->buffers);
@@ -335,6 +361,7 @@ void DiskShardStore::drain_inbox(std::vector<StoreEvent>& events) {
       versioned_reader_.discard_versions();
       replace_open_buffer({});
       adopt_durable_version();
+      adopt_checkpoint_horizons();
     }
     if (std::holds_alternative<SnapshotInstalled>(event) ||
         std::holds_alternative<SnapshotChunkStored>(event)) {

@@ -33,12 +33,14 @@ class DiskShardStore final : public ShardStore {
  public:
   DiskShardStore(StoreContext& context, const Path& directory, size_t jitter, StoreHooks hooks);
 
-  // These four are thread-safe.
+  // These five are thread-safe.
   std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }
   // Makes a checkpoint due, unless one that covers `index` has started.
   void request_checkpoint(EpochIndex index);
   // The node calls this at a fixed interval. It releases idle snapshots, and has the worker review garbage.
   void run_maintenance(std::chrono::milliseconds snapshot_timeout);
+  // Starts VersionSet::complete_purge.
+  void complete_purge(const PurgeScope& log_scope);
   // A Scrubber::Task.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const { versions_.verify_files(on_read); }
 
@@ -54,6 +56,8 @@ class DiskShardStore final : public ShardStore {
   bool has_shadow_rows() const override { return has_shadow_rows_; }
   VersionedReader& get_versioned_reader() override { return versioned_reader_; }
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
+  void set_horizons(const Horizons& horizons) override;
+  PurgeScope get_purged_scope() const override { return get_durable_version()->purged_scope; }
   bool is_backlogged() const override;
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;
@@ -85,6 +89,7 @@ class DiskShardStore final : public ShardStore {
   void delay_chunk_event();
   void drain_inbox(std::vector<StoreEvent>& events);
   void adopt_durable_version();
+  void adopt_checkpoint_horizons();
   void review_garbage();
   // Starts a new open buffer in front of `older_buffers`.
   void replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers);
@@ -116,6 +121,11 @@ class DiskShardStore final : public ShardStore {
   bool has_buffered_item_ = false;
   size_t garbage_review_count_ = 0;
   bool is_garbage_checkpoint_due_ = false;
+  // Those of the last set_horizons, and those of the last checkpoint.
+  std::shared_ptr<const Horizons> horizons_;
+  std::shared_ptr<const Horizons> checkpoint_horizons_;
+  // The calls of set_horizons since then.
+  size_t horizon_change_count_ = 0;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;
   // Present while the store is serving.

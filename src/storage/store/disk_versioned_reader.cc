@@ -99,6 +99,12 @@ uint64_t DiskVersionedReader::get_min_unsealed_clock() const {
   return clock;
 }
 
+bool DiskVersionedReader::has_item_expired(std::string_view item, uint64_t clock) const {
+  if (!has_stamp_suffix(item)) return false;
+  const std::shared_ptr<const Horizons> horizons = horizons_.find_item_horizons(clock);
+  return horizons && horizons->has_item_expired(item);
+}
+
 bool DiskVersionedReader::activate_indexes() {
   idle_review_count_ = 0;
   if (!std::exchange(is_active_, true)) {
@@ -120,6 +126,7 @@ void DiskVersionedReader::extend_indexes() {
 std::optional<Value> DiskVersionedReader::read_cached(const RowKey& key, uint64_t clock) {
   const std::shared_ptr<const StoreView>* view = views_.find_view(clock);
   if (view == nullptr || !activate_indexes()) return std::nullopt;
+  if (has_item_expired(key.item, clock)) return Value{};
   const std::string_view stored_key = key_encoder_.encode_key(key);
   ValueResolver resolver(clock);
   for (const ItemChain& chain : (*view)->collect_item_chains(stored_key)) {
@@ -136,7 +143,9 @@ std::optional<Value> DiskVersionedReader::read_cached(const RowKey& key, uint64_
 }
 
 void DiskVersionedReader::start_read(ReadId id, const RowKey& key, uint64_t clock) {
-  QueuedRead read{id, VersionedRead{std::string(key_encoder_.encode_key(key)), clock}};
+  QueuedRead read{
+      id,
+      VersionedRead{std::string(key_encoder_.encode_key(key)), clock, {}, has_item_expired(key.item, clock)}};
   activate_indexes() ? queue_read(std::move(read)) : waiting_reads_.push_back(std::move(read));
 }
 
@@ -151,6 +160,7 @@ void DiskVersionedReader::queue_read(QueuedRead read) {
   const std::shared_ptr<const StoreView>* view = views_.find_view(scan ? scan->clock : point_read->clock);
   if (view == nullptr) return too_old_read_ids_.push_back(read.id);
   read.view = *view;
+  if (scan) scan->horizons = horizons_.find_item_horizons(scan->clock);
   (scan ? scan->chains : point_read->chains) =
       read.view->collect_item_chains(scan ? scan->range.begin : point_read->key);
   read_executor_.queue_read(std::move(read));
@@ -165,7 +175,8 @@ bool DiskVersionedReader::create_pin(PinId id, uint64_t min_clock) {
 bool DiskVersionedReader::seal_pin(PinId id, uint64_t clock) {
   const std::shared_ptr<const StoreView>* view = views_.find_view(clock);
   if (unsealed_pins_.erase(id) == 0 || view == nullptr) return false;
-  sealed_pins_[id] = std::make_shared<PinnedRows>(context_, directory_, **view, clock);
+  sealed_pins_[id] =
+      std::make_shared<PinnedRows>(context_, directory_, **view, clock, horizons_.find_item_horizons(clock));
   return true;
 }
 

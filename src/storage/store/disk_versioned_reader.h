@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "storage/store/horizon_history.h"
 #include "storage/store/item_cache.h"
 #include "storage/store/pinned_rows.h"
 #include "storage/store/read_executor.h"
@@ -22,6 +23,9 @@ class DiskVersionedReader final : public VersionedReader {
   // The store calls this at a fixed interval.
   void review_activity();
   void set_view(std::shared_ptr<const StoreView> view);
+  void add_horizons(std::shared_ptr<const Horizons> horizons) {
+    horizons_.add_horizons(std::move(horizons), views_.get_oldest_clock());
+  }
   // The next views hold the rows of a snapshot.
   void discard_versions();
   // The store calls this in every iteration.
@@ -44,6 +48,7 @@ class DiskVersionedReader final : public VersionedReader {
 
  private:
   uint64_t get_min_unsealed_clock() const;
+  bool has_item_expired(std::string_view item, uint64_t clock) const;
   // Releases the pins whose memory or disk space the writes need.
   void review_pins();
   // Records a read. Returns true if the items of all buffers are indexed.
@@ -60,6 +65,7 @@ class DiskVersionedReader final : public VersionedReader {
   const std::function<void()> wake_worker_;
   const std::function<void()> on_activity_changed_;
   RetainedViews views_;
+  HorizonHistory horizons_;
   // The min_clock of each pin that is not sealed.
   std::map<PinId, uint64_t> unsealed_pins_;
   std::map<PinId, std::shared_ptr<PinnedRows>> sealed_pins_;

@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kMaxPageWork = size_t{1} << 18;
 constexpr size_t kRowsPerYield = 256;
 
-// `rows` starts at the request's cursor.
-Page fill_page(RowCursor& rows, const PageRequest& request) {
+// `rows` starts at the request's cursor. `horizons` may be null.
+Page fill_page(RowCursor& rows, const PageRequest& request, const Horizons* horizons) {
   Page page;
   // The prefix of the keys of the current partition, and whether the page needs no more of its rows.
   std::string key_prefix;
@@ -33,6 +33,7 @@ Page fill_page(RowCursor& rows, const PageRequest& request) {
     if (row_count % kRowsPerYield == 0) yield_processor_periodically();
     PageRow row{partition, key.substr(key_prefix.size())};
     if (is_partition_done || rows.is_tombstone() || !request.matches_row(row.partition, row.item)) continue;
+    if (horizons != nullptr && horizons->has_item_expired(row.item)) continue;
     row.value = decode_value(rows.get_value());
     page.add_row(request.content, row);
     is_partition_done = request.content == PageContent::kPartitions || request.item.has_value();
@@ -42,10 +43,12 @@ Page fill_page(RowCursor& rows, const PageRequest& request) {
 
 }  // namespace
 
-PinnedRows::PinnedRows(StoreContext& context, Path directory, const StoreView& view, uint64_t clock)
+PinnedRows::PinnedRows(StoreContext& context, Path directory, const StoreView& view, uint64_t clock,
+                       std::shared_ptr<const Horizons> horizons)
     : context_(context),
       directory_(std::move(directory)),
       clock_(clock),
+      horizons_(std::move(horizons)),
       oldest_buffer_(view.buffers.back().get()),
       version_(view.version->copy_without_filters()),
       buffers_(view.buffers) {
@@ -149,7 +152,7 @@ Page PinnedRows::read_page(const PageRequest& request) {
   }
   version_.append_visit_cursors(range, request.item, cursors);
   MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
-  return fill_page(rows, request);
+  return fill_page(rows, request, horizons_.get());
 }
 
 PageRead::PageRead(std::shared_ptr<PinnedRows> pinned_rows, const PageRequest& borrowed_request)

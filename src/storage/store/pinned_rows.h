@@ -28,7 +28,8 @@ constexpr uint64_t get_pin_release_threshold(uint64_t reserve_bytes) {
 class PinnedRows {
  public:
   // The worker constructs it, after it has written all rows at or below `clock`. `directory` is the store's.
-  PinnedRows(StoreContext& context, Path directory, const StoreView& view, uint64_t clock);
+  PinnedRows(StoreContext& context, Path directory, const StoreView& view, uint64_t clock,
+             std::shared_ptr<const Horizons> horizons);
 
   bool has_buffers() const { return has_buffers_; }
   // True if replace_buffers could not write the tables, and `current_view` no longer has all the buffers.
@@ -60,6 +61,8 @@ class PinnedRows {
   StoreContext& context_;
   const Path directory_;
   const uint64_t clock_;
+  // Those at clock_, or null if no item has expired.
+  const std::shared_ptr<const Horizons> horizons_;
   // These two only identify what the view had.
   const WriteBuffer* const oldest_buffer_;
   std::vector<const Table*> store_tables_;

@@ -1,11 +1,17 @@
 #include "storage/store/purge_schedule.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tideline {
 
 std::optional<PurgeRequest> PurgeSchedule::find_request(const GarbageSummary& garbage, size_t run_count,
                                                         TimePoint now) const {
+  if (requested_scope_ > purged_scope_) {
+    if (active_scope_ <= purged_scope_) return PurgeRequest{.is_exhaustive = true};
+    if (outcome_.required_bytes && now < backoff_end_time_) return std::nullopt;
+    return PurgeRequest{outcome_.next_key.value_or(""), true, outcome_.required_bytes.value_or(0)};
+  }
   if (garbage.total_bytes == 0 || now < backoff_end_time_) return std::nullopt;
   PurgeRequest request{outcome_.next_key.value_or(""), are_scans_slowed_by_tombstones(garbage)};
   if (outcome_.next_key || (outcome_.has_removed_rows && outcome_.has_kept_tombstones)) return request;
@@ -21,7 +27,12 @@ std::optional<PurgeRequest> PurgeSchedule::find_request(const GarbageSummary& ga
 }
 
 void PurgeSchedule::record_start() {
-  if (outcome_.next_key) return;
+  if (requested_scope_ > purged_scope_ && active_scope_ <= purged_scope_) {
+    active_scope_ = requested_scope_;
+    is_second_pass_ = false;
+  } else if (outcome_.next_key) {
+    return;
+  }
   has_changed_ = false;
   outcome_ = {};
 }
@@ -34,6 +45,8 @@ void PurgeSchedule::record_end(const PurgeOutcome& outcome, TimePoint start_time
   outcome_.next_key = outcome.next_key;
   if (outcome.next_key) return;
   periodic_time_ = now + kPeriod;
+  if (!outcome_.required_bytes && (!outcome_.has_kept_tombstones || std::exchange(is_second_pass_, true)))
+    purged_scope_ = active_scope_;
   if (!outcome_.has_removed_rows) backoff_end_time_ = now + kBackoffFactor * (now - start_time);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "model/horizons.h"
 #include "storage/store/compaction_policy.h"
 
 namespace tideline {
@@ -42,6 +43,11 @@ class PurgeSchedule {
 
   // Reports new rows.
   void record_change() { has_changed_ = true; }
+  // Makes exhaustive passes over all keys due, unless they have covered `scope`. The tables have its writes.
+  void request_purge(const PurgeScope& scope) { requested_scope_ = scope; }
+  // Reports other tables, which have been purged of `scope`.
+  void reset_requests(const PurgeScope& scope) { requested_scope_ = active_scope_ = purged_scope_ = scope; }
+  const PurgeScope& get_purged_scope() const { return purged_scope_; }
   // Returns the pass that is due.
   std::optional<PurgeRequest> find_request(const GarbageSummary& garbage, size_t run_count,
                                            TimePoint now) const;
@@ -55,6 +61,12 @@ class PurgeSchedule {
   PurgeOutcome outcome_;
   TimePoint backoff_end_time_;
   TimePoint periodic_time_;
+  PurgeScope requested_scope_;
+  // Above purged_scope_ while the passes of a request are in progress.
+  PurgeScope active_scope_;
+  PurgeScope purged_scope_;
+  // The first of those passes has ended, and has left tombstones for the second.
+  bool is_second_pass_ = false;
 };
 
 }  // namespace tideline

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/store/expiry_filter.h"
+
 namespace tideline {
 namespace {
 
@@ -20,11 +22,6 @@ void prefetch_run_filters(const std::vector<Run>& runs, std::string_view key, ui
     const RunTable* entry = run.find_table(key);
     if (entry != nullptr && entry->filter) entry->filter->prefetch_hash(hash);
   }
-}
-
-void append_family_cursors(const Version& version, Family family, const KeyRange& range,
-                           CursorList& cursors) {
-  for (const Run& run : version.runs[family]) cursors.push_back(run.make_sequential_cursor(range));
 }
 
 }  // namespace
@@ -87,6 +84,14 @@ std::unique_ptr<RowCursor> Run::make_sequential_cursor(const KeyRange& range) co
   return make_table_cursor(std::move(selected_tables), range, /*is_sequential=*/true);
 }
 
+std::unique_ptr<RowCursor> Run::make_live_cursor(Tree tree, const Horizons& horizons) const {
+  const bool has_expired_data = std::ranges::any_of(tables, [&](const RunTable& entry) {
+    return entry.table->get_info().classify_expiry(horizons) != TableExpiry::kNone;
+  });
+  std::unique_ptr<RowCursor> rows = make_sequential_cursor(kAllKeys);
+  return has_expired_data ? make_filtered_cursor(std::move(rows), tree, horizons) : std::move(rows);
+}
+
 TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) const {
   // Testing the filter first avoids the cache misses of the table's key range.
   if (tables.size() == 1 && !may_contain_hash(&tables.front(), partition_hash)) return {};
@@ -99,7 +104,10 @@ TableList Run::select_tables(const KeyRange& range, uint64_t partition_hash) con
 }
 
 Manifest Version::make_manifest() const {
-  Manifest manifest{checkpoint->index, snapshot_index, {}, {}};
+  Manifest manifest{.index = checkpoint->index,
+                    .snapshot_index = snapshot_index,
+                    .horizons = *horizons,
+                    .purged_scope = purged_scope};
   for (const Family family : kFamilies) {
     for (const Run& run : runs[family]) {
       std::vector<TableInfo>& tables = manifest.runs[family].emplace_back();
@@ -147,7 +155,10 @@ bool Version::may_contain_key(Tree tree, std::string_view key, uint64_t hash) co
 std::string Version::read_value(Tree tree, std::string_view key, uint64_t hash) const {
   const KeyProbe probe(tree, key, hash);
   for (const Run& run : runs[probe.family]) {
-    if (std::optional<std::string> value = run.find_value(probe)) return std::move(*value);
+    std::optional<std::string> value = run.find_value(probe);
+    // Another run may have a later row of an expired request id.
+    if (std::string buffer; value && (tree == kItemTree || filter_row(*horizons, tree, key, *value, buffer)))
+      return std::move(*value);
   }
   return encode(Value{});
 }
@@ -170,15 +181,16 @@ void Version::append_scan_cursors(const KeyRange& range, std::string_view partit
 
 void Version::append_sequential_cursors(Tree tree, CursorList& cursors) const {
   for (const Family family : kFamilies) {
-    if (get_tree(family) == tree) append_family_cursors(*this, family, kAllKeys, cursors);
+    if (get_tree(family) != tree) continue;
+    for (const Run& run : runs[family]) cursors.push_back(run.make_live_cursor(tree, *horizons));
   }
 }
 
 void Version::append_visit_cursors(const KeyRange& range, std::optional<std::string_view> item,
                                    CursorList& cursors) const {
   for (const Family family : {kItemFamily, kStampedFamily}) {
-    if (!item || has_stamp_suffix(*item) == (family == kStampedFamily))
-      append_family_cursors(*this, family, range, cursors);
+    if (item && has_stamp_suffix(*item) != (family == kStampedFamily)) continue;
+    for (const Run& run : runs[family]) cursors.push_back(run.make_sequential_cursor(range));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "storage/buffer/buffer_cursors.h"
+#include "storage/store/expiry_filter.h"
 #include "storage/store/run_builder.h"
 
 namespace tideline {
@@ -25,7 +26,9 @@ Version make_version(const Manifest& manifest,
                      absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table) {
   Version version{
       .checkpoint = std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata}),
-      .snapshot_index = manifest.snapshot_index};
+      .snapshot_index = manifest.snapshot_index,
+      .horizons = std::make_shared<const Horizons>(manifest.horizons),
+      .purged_scope = manifest.purged_scope};
   for (const Family family : kFamilies) {
     for (size_t index = 0; index < manifest.runs[family].size(); ++index) {
       Run& run = version.runs[family].emplace_back();
@@ -47,9 +50,9 @@ uint64_t estimate_filter_cost(const Version& version, Family family, uint64_t ru
   return is_tested ? run_size / kRequestFilterWeight : run_size * kRequestFilterWeight;
 }
 
-// Appends runs of requests to older runs that end before them, which rewrites nothing. Requests are never
-// replaced, so their order is free. Neighboring runs of time-ordered ids overlap a little, and so end up
-// in two runs. The newest run stays apart, for estimate_filter_cost.
+// Appends runs of requests to older runs that end before them, which rewrites nothing. A request has at
+// most one row that has not expired, so their order is free. Neighboring runs of time-ordered ids overlap a
+// little, and so end up in two runs. The newest run stays apart, for estimate_filter_cost.
 void concatenate_disjoint_runs(std::vector<Run>& runs, uint64_t min_run_bytes) {
   for (size_t index = runs.size(); index-- > 1;) {
     const auto source = runs.begin() + static_cast<ptrdiff_t>(index);
@@ -69,12 +72,6 @@ CompactionPlanner make_planner(Family family, size_t jitter) {
 
 std::string get_manifest_role(const Path& directory) {
   return "the manifest of " + directory.filename().string();
-}
-
-uint64_t get_input_bytes(std::span<const RunSummary> runs, const RunWindow& window) {
-  uint64_t input_bytes = 0;
-  for (const RunSummary& run : runs.subspan(window.first_index, window.run_count)) input_bytes += run.size;
-  return input_bytes;
 }
 
 }  // namespace
@@ -157,6 +154,17 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
     return std::make_shared<Table>(context_, directory_, info);
   }));
   remove_unreferenced_files(directory_, manifest);
+  reset_purges(manifest.purged_scope);
+  // An expiry or a purge may have been interrupted.
+  has_deferred_compaction_ = manifest.horizons.clock != 0;
+}
+
+void VersionSet::reset_purges(const PurgeScope& purged_scope) {
+  for (FamilyState& state : families_) {
+    state.expired_scope = purged_scope;
+    state.planner.get_purge_schedule().reset_requests(purged_scope);
+  }
+  pending_purge_ = {};
 }
 
 std::shared_ptr<const Version> VersionSet::get_version() const {
@@ -184,6 +192,7 @@ void VersionSet::ensure_directory() {
 }
 
 void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
+                              std::shared_ptr<const Horizons> horizons,
                               absl::FunctionRef<void()> before_commit) {
   ensure_directory();
   SortMemory sort_memory = context_.take_sort_memory();
@@ -191,11 +200,14 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   const std::shared_ptr<const Version> older_version = get_version();
   std::array<std::optional<RunBuilder>, kFamilyCount> builders;
   for (const Family family : kFamilies)
-    builders[family].emplace(context_, directory_, get_write_options(family, /*pacer=*/nullptr),
+    builders[family].emplace(context_, directory_, get_write_options(family, /*pacer=*/nullptr, horizons),
                              older_version->runs[family]);
   for (const Tree tree : kTrees) {
-    for (const auto rows = make_sorted_cursor(buffer.get_extents(tree), sort_memory); rows->advance_row();)
-      builders[get_family(tree, rows->get_key())]->add_row(*rows);
+    std::unique_ptr<RowCursor> rows = make_sorted_cursor(buffer.get_extents(tree), sort_memory);
+    if (tree == kItemTree ? !horizons->history.empty()
+                          : horizons->request_ids.clock != 0 || horizons->results.clock != 0)
+      rows = make_filtered_cursor(std::move(rows), tree, *horizons);
+    while (rows->advance_row()) builders[get_family(tree, rows->get_key())]->add_row(*rows);
   }
   for (std::optional<RunBuilder>& builder : builders)
     context_.counters.flushed_bytes += builder->finish_run().get_size();
@@ -204,6 +216,7 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
   version.checkpoint = std::move(checkpoint);
+  version.horizons = std::move(horizons);
   version.is_metadata_on_disk = false;
   ++version.flushed_buffer_count;
   for (const Family family : kFamilies) {
@@ -223,6 +236,9 @@ void VersionSet::install_snapshot(const Manifest& manifest,
   ++snapshot_count_;
   for (FamilyState& state : families_) state.planner.get_purge_schedule().record_change();
   version.snapshot_index = manifest.index;
+  reset_purges(manifest.purged_scope);
+  // The sender's purges have not covered the log of this node.
+  version.purged_scope = std::min(manifest.purged_scope, get_version()->purged_scope);
   version.flushed_buffer_count = get_version()->flushed_buffer_count;
   commit_version(std::move(version));
   ++context_.counters.snapshot_install_count;
@@ -278,6 +294,7 @@ std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest
 }
 
 void VersionSet::commit_version(Version version) {
+  drop_expired_tables(version);
   // A running compaction finds its inputs by their positions.
   if (!families_[kRequestFamily].is_compacting) {
     concatenate_disjoint_runs(version.runs[kRequestFamily],
@@ -302,6 +319,10 @@ void VersionSet::commit_version(Version version) {
   ensure_marker();
   get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });
+  std::erase_if(obsolete_files_, [](const auto& token) { return token.expired(); });
+  get_version()->visit_tables([this](const auto& table) {
+    if (table->is_obsolete()) obsolete_files_.push_back(table->get_file_token());
+  });
   publish_version(std::move(version));
 }
 

@@ -45,28 +45,40 @@ class VersionSet {
   std::pair<std::shared_ptr<const Version>, std::string> read_manifest() const;
 
   void ensure_directory();
-  // Adds the rows of `buffer`, and commits them with `checkpoint` after `before_commit` has returned. One
-  // thread at a time may call this or install_snapshot.
+  // Adds the rows of `buffer`, and commits them with `checkpoint` and its `horizons` after `before_commit`
+  // has returned. One thread at a time may call this or install_snapshot.
   void flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
-                    absl::FunctionRef<void()> before_commit);
+                    std::shared_ptr<const Horizons> horizons, absl::FunctionRef<void()> before_commit);
   // Replaces everything. `get_table` returns a synced table in the directory for each entry of `manifest`.
   void install_snapshot(const Manifest& manifest,
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
   // Loads or releases filters after set_read_mode, and starts the compactions that are due.
   void refresh_version();
+  // Raises Version::purged_scope towards `log_scope`, which the node's log has been purged of, as far as the
+  // tables have been purged and their predecessors removed.
+  void complete_purge(const PurgeScope& log_scope);
   // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr std::chrono::seconds kMinExpiryRetryDelay{5};
+
   // The compactions of one family, of which one runs at a time. The fields that are not atomic need
   // commit_mutex_.
   struct FamilyState {
     CompactionPlanner planner;
-    // A merge is queued or running, or a purge is running.
+    // A merge or an expiry is queued or running, or a purge is running.
     bool is_compacting = false;
     bool is_purge_queued = false;
-    // A kTieringMerge is due, so a running purge yields.
+    // A kTieringMerge is due, so a running purge or expiry yields.
     std::atomic<bool> is_merge_due = false;
+    // A running purge yields to this too.
+    std::atomic<bool> is_expiry_due = false;
+    // An expiry has lacked disk space, and waits until then.
+    Clock::time_point next_expiry_time{};
+    // The tables have no data that had expired when this purge was requested.
+    PurgeScope expired_scope{};
     // As last reported to the pacer.
     ptrdiff_t overdue_run_count = 0;
     // A scan does not know the family of a tombstone, so each counts for both families of items.
@@ -83,10 +95,20 @@ class VersionSet {
   TableRewrite rewrite_table(Family family, uint64_t snapshot_count, const Table& table, RowCursor& live_rows,
                              uint64_t estimated_bytes);
 
-  RunWriteOptions get_write_options(Family family, CompactionPacer* pacer) const {
-    return {family, read_mode_ != StoreReadMode::kNone, pacer};
+  // version_set_expiry.cc defines this group. All but the first need commit_mutex_.
+  // Rewrites the tables with overdue data, one at a time.
+  void expire_family(Family family);
+  // Removes the tables whose rows have all expired, without reading them.
+  void drop_expired_tables(Version& version);
+  TableList list_expiring_tables(const Version& version, Family family) const;
+  PurgeScope get_purged_table_scope() const;
+
+  RunWriteOptions get_write_options(Family family, CompactionPacer* pacer,
+                                    std::shared_ptr<const Horizons> horizons) const {
+    return {family, read_mode_ != StoreReadMode::kNone, pacer, std::move(horizons)};
   }
   // These need commit_mutex_.
+  void reset_purges(const PurgeScope& purged_scope);
   void ensure_marker();
   absl::Cord encode_complete_manifest(const Version& version) const;
   void commit_version(Version version);
@@ -110,6 +132,14 @@ class VersionSet {
   mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
   std::array<FamilyState, kFamilyCount> families_;
+  // Table::get_file_token of the obsolete tables whose files may still exist.
+  using FileTokens = std::vector<std::weak_ptr<const void>>;
+  FileTokens obsolete_files_;
+  // A purge that is complete once `files` are gone.
+  struct PendingPurge {
+    PurgeScope scope;
+    FileTokens files;
+  } pending_purge_;
   // The number of installed snapshots. Each invalidates the running compactions.
   std::atomic<uint64_t> snapshot_count_ = 0;
   mutable std::mutex version_mutex_;

@@ -6,8 +6,6 @@
 namespace tideline {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 // Writes wait while a merge of this many runs is due.
 constexpr size_t kBackloggedRunCount = 128;
 // A compaction measures the free space after writing rows of this size.
@@ -35,6 +33,7 @@ bool copy_rows(auto& rows, RunWriter& writer, CompactionSpace& space, const auto
 
 void VersionSet::schedule_compaction(Version& version, Family family) {
   FamilyState& state = families_[family];
+  state.planner.get_purge_schedule().request_purge(version.horizons->purge);
   // The compaction plans again when it starts.
   CompactionSpace space(context_, directory_, manifest_bytes_);
   const CompactionPlan plan = plan_compaction(version, family, space);
@@ -50,10 +49,15 @@ void VersionSet::schedule_compaction(Version& version, Family family) {
       --context_.counters.unfinished_table_job_count;
     });
   };
+  const bool needs_expiry =
+      state.expired_scope < version.horizons->purge || !list_expiring_tables(version, family).empty();
+  state.is_expiry_due = needs_expiry && Clock::now() >= state.next_expiry_time;
+  if (needs_expiry || version.purged_scope < version.horizons->purge) has_deferred_compaction_ = true;
   if (state.is_compacting) return;
-  if (plan.is_merge()) {
+  if (plan.is_merge() || state.is_expiry_due) {
     state.is_compacting = true;
-    post_job(context_.compaction_pool, &VersionSet::merge_family);
+    post_job(context_.compaction_pool,
+             plan.is_merge() ? &VersionSet::merge_family : &VersionSet::expire_family);
   } else if (plan.kind == CompactionPlan::Kind::kPurge && !std::exchange(state.is_purge_queued, true)) {
     post_job(context_.purge_pool, &VersionSet::purge_family);
   }
@@ -95,6 +99,7 @@ void VersionSet::merge_family(Family family) {
   const CompactionPlan plan = plan_compaction(*get_version(), family, space);
   const RunWindow window = plan.is_merge() ? plan.window : RunWindow();
   const uint64_t initial_snapshot_count = snapshot_count_;
+  const std::shared_ptr<const Horizons> horizons = get_version()->horizons;
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
@@ -102,10 +107,11 @@ void VersionSet::merge_family(Family family) {
   CursorList cursors;
   uint64_t input_bytes = 0;
   for (const Run& run : inputs) {
-    cursors.push_back(run.make_sequential_cursor(kAllKeys));
+    cursors.push_back(run.make_live_cursor(get_tree(family), *horizons));
     input_bytes += run.get_size();
   }
-  RunBuilder builder(context_, directory_, get_write_options(family, &context_.compaction_pacer), older_runs);
+  RunBuilder builder(context_, directory_, get_write_options(family, &context_.compaction_pacer, horizons),
+                     older_runs);
   if (MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
       !copy_rows(rows, builder.get_writer(), space, [&] { builder.add_row(rows); })) {
     lock.lock();
@@ -168,7 +174,7 @@ void VersionSet::purge_family(Family family) {
     yield_processor_periodically();
     std::this_thread::sleep_until(
         context_.compaction_pacer.reserve_bytes(row_bytes / kReadBytesPerPacedByte, Clock::now()));
-    return !state.is_merge_due && snapshot_count_ == initial_snapshot_count;
+    return !state.is_merge_due && !state.is_expiry_due && snapshot_count_ == initial_snapshot_count;
   };
   const PurgeResult result = purge_runs(
       std::move(initial_runs), plan.purge,
@@ -206,7 +212,8 @@ TableRewrite VersionSet::rewrite_table(Family family, uint64_t snapshot_count, c
         SpaceLedger::Result::kGranted)
       return {.output_bytes = std::min(estimated_bytes, margin_bytes)};
   }
-  RunWriter writer(context_, directory_, get_write_options(family, &context_.compaction_pacer));
+  RunWriter writer(context_, directory_,
+                   get_write_options(family, &context_.compaction_pacer, get_version()->horizons));
   if (!copy_rows(live_rows, writer, *space,
                  [&] { writer.add_row(live_rows.get_key(), live_rows.get_value()); }))
     return {.output_bytes = space->get_written_bytes() + kSpaceCheckIntervalBytes + margin_bytes};

@@ -35,6 +35,7 @@ absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata)
   std::string bytes;
   for (const Family family : kFamilies)
     append_encoded(bytes, manifest.runs[family], manifest.samples[family]);
+  append_encoded(bytes, manifest.horizons, manifest.purged_scope);
   // The metadata can have tens of megabytes, so it is not copied.
   absl::Cord encoding(encode(manifest.index, manifest.snapshot_index, metadata.size()));
   encoding.Append(metadata);
@@ -53,7 +54,8 @@ bool decode_manifest(std::string_view bytes, Manifest& manifest) {
                             [](const auto& sample) { return sample.live_keys.size() > sample.row_count; }))
       return false;
   }
-  return decoder.is_empty() && has_ordered_runs(manifest) && has_unique_ids(manifest);
+  return decoder.read_all(manifest.horizons, manifest.purged_scope) && has_ordered_runs(manifest) &&
+         has_unique_ids(manifest);
 }
 
 }  // namespace tideline

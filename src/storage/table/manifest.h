@@ -8,7 +8,7 @@
 
 #include "base/codec.h"
 #include "base/cords.h"
-#include "storage/row/family.h"
+#include "storage/table/expiry_summary.h"
 
 namespace tideline {
 
@@ -29,9 +29,14 @@ struct TableInfo {
   // Identifies the table across replicas. It is the random file_id under which the table was first written,
   // because users could choose rows for which a checksum collides.
   uint64_t table_id = 0;
+  // Of its keys of kStampedFamily.
   ClockRange stamp_clocks;
+  ExpirySummary expiry;
 
-  TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key, table_id, stamp_clocks)
+  TableExpiry classify_expiry(const Horizons& horizons) const {
+    return expiry.classify_table(horizons, stamp_clocks);
+  }
+  TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key, table_id, stamp_clocks, expiry)
 };
 
 // Rows of a run, drawn in proportion to their sizes. They estimate the part of the run that is garbage:
@@ -54,6 +59,10 @@ struct Manifest {
   std::array<std::vector<std::vector<TableInfo>>, kFamilyCount> runs;
   // One for each run.
   std::array<std::vector<RunSample>, kFamilyCount> samples;
+  // Those of the checkpoint. The tables may or may not have the rows that have expired.
+  Horizons horizons;
+  // The last purge that is complete.
+  PurgeScope purged_scope;
 };
 
 // `manifest` is a Manifest, which may be const.

@@ -30,7 +30,8 @@ Table::~Table() {
   // The last reference may be a worker's, which must not wait for the disk.
   if (resident_table_owner_) context_.release_in_background(std::move(resident_table_owner_));
   if (is_obsolete_) {
-    context_.removal_pool.post_task([path = path_, file = std::move(file_)] { remove_file_gradually(path); });
+    context_.removal_pool.post_task(
+        [path = path_, file = std::move(file_), token = file_token_] { remove_file_gradually(path); });
   }
 }
 

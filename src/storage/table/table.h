@@ -18,7 +18,7 @@ Path get_table_path(const Path& directory, uint64_t file_id);
 void check_table_size(const Path& directory, const TableInfo& info);
 
 // Thread-safe. The methods that use the disk throw StorageError.
-class Table {
+class Table : public std::enable_shared_from_this<Table> {
  public:
   Table(StoreContext& context, const Path& directory, TableInfo info);
   Table(const Table&) = delete;
@@ -29,6 +29,9 @@ class Table {
   const Path& get_path() const { return path_; }
   // The destructor removes the file of an obsolete table, which no durable manifest names.
   void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
+  bool is_obsolete() const { return is_obsolete_; }
+  // It expires once the table is destroyed and, if that was obsolete, its file is gone.
+  std::weak_ptr<const void> get_file_token() const { return file_token_; }
 
   // With `should_keep_open`, the file stays open for later calls if the node's limits permit.
   std::shared_ptr<const TableFile> open_file(bool should_keep_open) const;
@@ -51,6 +54,7 @@ class Table {
   std::atomic<bool> has_tried_loading_ = false;
   std::shared_ptr<const ResidentTable> resident_table_owner_;
   std::atomic<const ResidentTable*> resident_table_ = nullptr;
+  const std::shared_ptr<const void> file_token_ = std::make_shared<char>();
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const TableFile> file_;
 };

@@ -146,7 +146,7 @@ class RunWriter::TableWriter {
               std::vector<uint64_t>& hashes)
       : context_(context),
         family_(options.family),
-        info_{.file_id = generate_unique_id()},
+        info_{.file_id = generate_unique_id(), .expiry = make_expiry_summary(family_, *options.horizons)},
         // Requests are not worth caching: their filters answer almost every read.
         output_(context.file_system, directory, info_.file_id,
                 options.is_serving && family_ != kRequestFamily, options.pacer),
@@ -179,10 +179,14 @@ class RunWriter::TableWriter {
     if (family_ == kStampedFamily) {
       const uint64_t clock = load_stamp_clock(key);
       info_.stamp_clocks.add_range({clock, clock});
+      info_.expiry.add_stamped_item(key.substr(partition_prefix_size_));
     } else {
       hashes_.push_back(hash_bytes(key));
     }
-    if (family_ == kRequestFamily) return page_.add_row(key, value, get_key_head(key, 0).size(), common_size);
+    if (family_ == kRequestFamily) {
+      info_.expiry.add_request(key, value);
+      return page_.add_row(key, value, get_key_head(key, 0).size(), common_size);
+    }
     item_summary_.add_item(key.substr(partition_prefix_size_));
     page_.add_row(key, value, partition_prefix_size_, common_size);
   }

@@ -10,6 +10,8 @@ struct RunWriteOptions {
   bool is_serving = false;
   // Null for a run that is written at full speed.
   CompactionPacer* pacer = nullptr;
+  // Each table gets a summary of these history prefixes.
+  std::shared_ptr<const Horizons> horizons = std::make_shared<const Horizons>();
 };
 
 // Writes rows to new tables of bounded size. A thread may have one writer of each family at a time.

@@ -165,6 +165,12 @@ void Auditor::check_histories(const RunPlan& plan) {
                         if (is_entry_of_run(row.value.bytes, run_id))
                           stored_entries.push_back({account, get_stamp(row.item), row.value.bytes});
                       });
+  const auto may_have_expired =
+      [horizon = expiry_.get_history_horizon(kHistoryPrefix)](const ExpectedEntry& entry) {
+        return get_stamp_clock(entry.stamp) < horizon;
+      };
+  std::erase_if(records_.entries, may_have_expired);
+  std::erase_if(stored_entries, may_have_expired);
   report_.entry_count = records_.entries.size();
   compare_lists(std::move(records_.entries), std::move(stored_entries), [&](const ExpectedEntry& entry) {
     return fmt::format("history of {}: the entry with stamp {}", describe_account(entry.account),
@@ -198,7 +204,9 @@ Auditor::Timelines Auditor::build_timelines() {
 
 void Auditor::check_snapshot_reads(const Timelines& timelines) {
   for (const SnapshotRead& read : records_.snapshot_reads) {
-    const std::string error = timelines.at(read.account).find_read_error(read);
+    const std::string error =
+        timelines.at(read.account)
+            .find_read_error(read, expiry_.get_history_horizon(kHistoryPrefix, read.clock));
     if (error.empty()) continue;
     report_.errors.add_message(fmt::format("snapshot read of {} at clock {}: {}",
                                            describe_account(read.account), read.clock, error));
@@ -222,6 +230,10 @@ void Auditor::check_running_balances(const Timelines& timelines) {
                       [&](AccountId account, const client::Row& row) {
                         stored_rows.push_back({account, {get_stamp(row.item), row.value.integer}});
                       });
+  const auto may_have_expired = [horizon = expiry_.get_history_horizon(kRunningBalancePrefix)](
+                                    const Row& row) { return get_stamp_clock(row.second.first) < horizon; };
+  std::erase_if(expected_rows, may_have_expired);
+  std::erase_if(stored_rows, may_have_expired);
   report_.running_balance_count = expected_rows.size();
   compare_lists(std::move(expected_rows), std::move(stored_rows), [&](const Row& row) {
     return fmt::format("running balances of {}: {} with stamp {}", describe_account(row.first),
@@ -251,9 +263,14 @@ std::vector<std::vector<client::Outcome>> Auditor::look_up_requests() const {
 }
 
 void Auditor::check_requests() {
+  std::erase_if(records_.requests, [horizon = expiry_.get_request_id_horizon()](
+                                       const ExpectedRequest& request) { return request.time < horizon; });
   const std::vector<std::vector<client::Outcome>> outcomes = look_up_requests();
+  const uint64_t horizon = expiry_.get_request_id_horizon();
   for (size_t index = 0; index < records_.requests.size(); ++index) {
     const ExpectedRequest& request = records_.requests[index];
+    if (outcomes[index].empty() && request.time < horizon) continue;
+    ++report_.request_count;
     const client::Outcome expected =
         request.is_committed ? client::Outcome::kCommitted : client::Outcome::kRejected;
     const auto other =
@@ -264,18 +281,19 @@ void Auditor::check_requests() {
                                            describe_account(request.account), to_string(expected),
                                            outcomes[index].empty() ? "none" : to_string(*other)));
   }
-  report_.request_count = records_.requests.size();
 }
 
 AuditReport Auditor::audit_run(const RunPlan& plan) {
+  expiry_ = ExpiryBounds::fetch_bounds(accounts_.get_config());
+  // Histories and request ids may expire while the balances are read.
+  check_histories(plan);
+  check_requests();
   check_balances();
   check_limit_rejections();
-  check_histories(plan);
   if (accounts_.get_workload().hold_share > 0) check_holds(plan);
   const Timelines timelines = build_timelines();
   check_snapshot_reads(timelines);
   check_running_balances(timelines);
-  check_requests();
   is_touched_.assign(is_touched_.size(), false);
   records_ = {};
   return std::exchange(report_, {});

@@ -5,6 +5,7 @@
 
 #include "bench/accounts/account_set.h"
 #include "bench/accounts/balance_timeline.h"
+#include "bench/accounts/expiry_bounds.h"
 #include "bench/accounts/ledger.h"
 
 namespace tideline::bench {
@@ -85,6 +86,7 @@ class Auditor {
   // What the added ledgers hold about this slice, without their legs.
   Ledger records_;
   AuditReport report_;
+  ExpiryBounds expiry_;
 };
 
 }  // namespace tideline::bench

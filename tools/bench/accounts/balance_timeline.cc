@@ -7,13 +7,7 @@
 namespace tideline::bench {
 namespace {
 
-// A stamp begins with its big-endian clock.
-uint64_t get_clock(const BalanceChange& change) {
-  uint64_t clock = 0;
-  for (const char byte : std::string_view(change.stamp).substr(0, sizeof clock))
-    clock = clock << 8 | static_cast<uint8_t>(byte);
-  return clock;
-}
+uint64_t get_clock(const BalanceChange& change) { return get_stamp_clock(change.stamp); }
 
 }  // namespace
 
@@ -24,7 +18,7 @@ BalanceTimeline::BalanceTimeline(std::vector<BalanceChange> changes, int64_t fin
     balances_[count - 1] = balances_[count] - changes_[count - 1].amount;
 }
 
-std::string BalanceTimeline::find_read_error(const SnapshotRead& read) const {
+std::string BalanceTimeline::find_read_error(const SnapshotRead& read, uint64_t history_horizon) const {
   const size_t visible_count =
       std::ranges::upper_bound(changes_, read.clock, {}, get_clock) - changes_.begin();
   if (!read.is_statement) {
@@ -34,6 +28,9 @@ std::string BalanceTimeline::find_read_error(const SnapshotRead& read) const {
   std::vector<std::string> expected_stamps;
   for (size_t count = visible_count; count > 0 && expected_stamps.size() < kStatementEntryCount; --count)
     expected_stamps.push_back(changes_[count - 1].stamp);
+  while (expected_stamps.size() > read.stamps.size() &&
+         get_stamp_clock(expected_stamps.back()) < history_horizon)
+    expected_stamps.pop_back();
   if (read.stamps == expected_stamps) return "";
   return fmt::format("the {} entries of the statement are not the newest {} up to that clock",
                      read.stamps.size(), expected_stamps.size());

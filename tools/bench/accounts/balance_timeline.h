@@ -17,7 +17,8 @@ class BalanceTimeline {
   BalanceTimeline(std::vector<BalanceChange> changes, int64_t final_balance);
 
   // Returns how `read` differs from the commits up to its clock, or an empty string.
-  std::string find_read_error(const SnapshotRead& read) const;
+  // A statement may lack the entries below `history_horizon`.
+  std::string find_read_error(const SnapshotRead& read, uint64_t history_horizon = 0) const;
   // Returns the rows that the commits must have stored, in ascending order.
   std::vector<RunningBalance> list_running_balances() const;
 

@@ -71,7 +71,11 @@ void LedgerBuilder::record_payment(const Payment& payment, const client::Result&
   if (!sample_.contains_account(payment.account)) return;
   if (is_committed && payment.capture != nullptr) open_holds_[payment.request_id] = *payment.capture->hold;
   if (is_committed && payment.hold != nullptr) open_holds_.erase(payment.hold->request_id);
-  ledger_.requests.push_back({payment.account, result.request_id, is_committed, {payment.account}});
+  ledger_.requests.push_back({payment.account,
+                              result.request_id,
+                              is_committed,
+                              {payment.account},
+                              static_cast<uint64_t>(payment.request_time.count())});
   if (payment.kind == PaymentKind::kInteractive)
     ledger_.requests.back().id_accounts.push_back(payment.legs[1].account);
 }
@@ -114,6 +118,12 @@ Ledger LedgerBuilder::take_ledger() {
 std::string get_stamp(std::string_view item) {
   const size_t offset = item.size() - std::min(item.size(), kStampSuffixBytes);
   return std::string(item.substr(offset, kStampSuffixBytes - sizeof(uint16_t)));
+}
+
+uint64_t get_stamp_clock(std::string_view stamp) {
+  uint64_t clock = 0;
+  for (const char byte : stamp.substr(0, sizeof clock)) clock = clock << 8 | static_cast<uint8_t>(byte);
+  return clock;
 }
 
 }  // namespace tideline::bench

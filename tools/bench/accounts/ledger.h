@@ -50,8 +50,10 @@ struct ExpectedRequest {
   // The accounts that may store the id, of which at least one does. In an interactive transaction, the client
   // library decides which.
   std::vector<AccountId> id_accounts;
+  // In microseconds since the Unix epoch. The id does not expire before the retention has passed from then.
+  uint64_t time = 0;
 
-  TIDELINE_FIELDS(account, request_id, is_committed, id_accounts)
+  TIDELINE_FIELDS(account, request_id, is_committed, id_accounts, time)
 };
 
 // What one commit added to the first balance of an account.
@@ -149,5 +151,6 @@ class LedgerBuilder {
 
 // Returns the stamp in the item of a stamped row.
 std::string get_stamp(std::string_view item);
+uint64_t get_stamp_clock(std::string_view stamp);
 
 }  // namespace tideline::bench

@@ -158,7 +158,7 @@ void PaymentClient::submit_request(Request& request) {
     return;
   }
   encoder_.build_transaction(request.payment, transaction_);
-  client::RequestOptions options{.request_id = request.payment.get_request_id()};
+  client::RequestOptions options = make_request_options(request.payment);
   Token token{};
   if (request.observation.snapshot_kind) {
     options.read_mode = client::ReadMode::kLocal;
@@ -169,6 +169,13 @@ void PaymentClient::submit_request(Request& request) {
   client_.submit(transaction_, std::move(callbacks), options);
 }
 
+client::RequestOptions PaymentClient::make_request_options(const Payment& payment) const {
+  client::RequestOptions options{.request_id = payment.get_request_id()};
+  if (workload_.has_random_request_ids && !payment.legs.empty())
+    options.request_time.emplace(payment.request_time);
+  return options;
+}
+
 void PaymentClient::handle_final_result(Request& request, const client::Result& result) {
   const Payment& payment = request.payment;
   Observation& observation = request.observation;
@@ -177,7 +184,8 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
   observation.ending = get_ending(request, result);
   observation.is_refused =
       observation.ending == Ending::kAbandoned && result.abort_reason == client::AbortReason::kOverloaded;
-  if (result.outcome == Outcome::kInvalid || result.outcome == Outcome::kIdConflict) {
+  if (result.outcome == Outcome::kInvalid || result.outcome == Outcome::kIdConflict ||
+      result.outcome == Outcome::kExpired) {
     report_error(payment, result.to_string());
   }
   if (result.is_snapshot()) {
@@ -234,8 +242,7 @@ void PaymentClient::resend_confirmed_payment(const Payment& payment, const clien
   };
   pending_.add_request();
   encoder_.build_transaction(payment, transaction_);
-  client_.submit(transaction_, {.on_final = std::move(check_result)},
-                 {.request_id = payment.get_request_id()});
+  client_.submit(transaction_, {.on_final = std::move(check_result)}, make_request_options(payment));
 }
 
 void PaymentClient::record_resolved_outcome(const Request& request, const client::Result& result) {
@@ -249,7 +256,8 @@ void PaymentClient::record_resolved_outcome(const Request& request, const client
 }
 
 void PaymentClient::resolve_outcome(const UnknownRequest& unknown, client::Client& resolver) {
-  const client::RequestOptions options{.request_id = unknown.request_id};
+  client::RequestOptions options = make_request_options(unknown.request.payment);
+  options.request_id = unknown.request_id;
   const auto record_outcome = [this, &unknown](const client::Result& result) {
     record_resolved_outcome(unknown.request, result);
   };

@@ -56,6 +56,7 @@ class PaymentClient {
   // Sets the floor, the kind and the token of a snapshot read.
   void prepare_snapshot_read(Request& request) const;
   void schedule_capture(std::shared_ptr<const Payment> capture);
+  client::RequestOptions make_request_options(const Payment& payment) const;
   void handle_final_result(Request& request, const client::Result& result);
   void record_confirmed_result(const Request& request, const client::Result& result);
   void record_snapshot_read(const Request& request, const client::Result& result);

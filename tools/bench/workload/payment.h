@@ -54,6 +54,8 @@ struct Payment {
   // The shard of `account`, then that of each further leg or account that is read.
   absl::InlinedVector<ShardId, 3> shards;
   RequestId request_id{};
+  // When the request was drawn, since the Unix epoch.
+  Duration request_time{0};
   // Set if the payment is a hold.
   std::shared_ptr<const Payment> capture;
   // Set in a capture.

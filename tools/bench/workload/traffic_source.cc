@@ -179,6 +179,7 @@ void TrafficSource::draw_request_id(Duration unix_time, Payment& payment) {
     words[1] = htobe64(uint64_t{2} << 62 | words[1] >> 2);
   }
   std::memcpy(payment.request_id.data(), words.data(), sizeof(words));
+  payment.request_time = unix_time;
 }
 
 void TrafficSource::draw_payment(Duration unix_time, Payment& payment) {

@@ -70,7 +70,7 @@ std::string format_answer(const Answer& answer) {
   text += get_name(verdict.outcome);
   if ((verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) &&
       !verdict.results.empty())
-    text += " " + format_results(verdict.results);
+    text += " " + (verdict.results == kExpiredResults ? "without results" : format_results(verdict.results));
   if (verdict.outcome == Outcome::kRejected) {
     text += fmt::format(" {} at {}", get_name(verdict.reject_reason), verdict.failed_operation);
   }

@@ -1,5 +1,6 @@
 #include "sim/cluster/simulated_cluster.h"
 
+#include "model/request_time.h"
 #include "sim/cluster/formatting.h"
 
 namespace tideline::sim {
@@ -48,9 +49,12 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
     sends_.disconnect_send(send->id);
     return send;
   }
+  Transaction timed_transaction = transaction;
+  if (get_request_time(transaction.request_id, transaction.request_time) == 0)
+    timed_transaction.request_time = default_request_time_;
   const ClientTag tag{.request = send->id, .is_provisional_declined = is_provisional_declined};
   node.get_process()->post_input(worker_shard.value_or(send->origin),
-                                 [send, tag, client, bytes = encode(transaction)](Worker& worker) {
+                                 [send, tag, client, bytes = encode(timed_transaction)](Worker& worker) {
                                    worker.submit_transaction(tag, client, send->origin, bytes);
                                  });
   return send;
@@ -79,6 +83,10 @@ void SimulatedCluster::set_disk_space(NodeId node, DiskSpace space) {
 void SimulatedCluster::request_leader_move(ShardId shard, NodeId node) {
   context_.environment.print_trace("shard {} is asked to move to node {}", shard, node);
   post_to_leader(shard, [=](Worker& worker) { worker.request_leader_move(shard, node); });
+}
+
+void SimulatedCluster::request_retention(ShardId shard, const RetentionSettings& settings) {
+  post_to_leader(shard, [settings](Worker& worker) { worker.request_retention(settings); });
 }
 
 void SimulatedCluster::request_digest(ShardId shard) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "model/retention_settings.h"
 #include "sim/cluster/simulated_node.h"
 
 namespace tideline::sim {
@@ -49,6 +50,10 @@ class SimulatedCluster {
   // These are sent once, to the leader of `shard` if there is one, and may be lost.
   void request_leader_move(ShardId shard, NodeId node);
   void request_digest(ShardId shard);
+  // The leader of `shard` sends `settings` to all.
+  void request_retention(ShardId shard, const RetentionSettings& settings);
+  // Writes without a request time get this one.
+  void set_default_request_time(uint64_t time) { default_request_time_ = time; }
 
   // Ends every fault and starts every node that is down. Wall clocks keep their offsets.
   void heal_faults();
@@ -70,6 +75,7 @@ class SimulatedCluster {
   SendTracker sends_;
   ClusterContext context_;
   std::deque<SimulatedNode> nodes_;
+  uint64_t default_request_time_ = 0;
 };
 
 }  // namespace tideline::sim

@@ -83,6 +83,17 @@ Page Rows::read_page(const PageRequest& request, size_t max_visit_count) const {
   return page;
 }
 
+void Rows::visit_rows(absl::FunctionRef<void(const RowKey&, std::string_view value)> visit) const {
+  constexpr std::array kKinds = {RowKind::kItem, RowKind::kRequest, RowKind::kShadowRequest};
+  for (const auto& [key, value] : rows_) {
+    Decoder decoder(key);
+    std::string_view partition;
+    KeySpace key_space{};
+    TIDELINE_CHECK(decoder.read(partition, key_space));
+    visit({kKinds[static_cast<size_t>(key_space)], partition, decoder.get_remainder()}, value);
+  }
+}
+
 std::string Rows::encode_rows() const {
   std::string bytes;
   for (const auto& [key, value] : rows_) append_encoded(bytes, key, value);

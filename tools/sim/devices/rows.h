@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <string>
 #include <string_view>
@@ -27,6 +29,8 @@ class Rows {
   // Stops after `max_visit_count` rows, matching or not.
   Page read_page(const PageRequest& request, size_t max_visit_count) const;
   uint64_t get_digest() const { return digest_; }
+  // Calls `visit` with each row and its encoded value. It must not change the rows.
+  void visit_rows(absl::FunctionRef<void(const RowKey&, std::string_view value)> visit) const;
 
   std::string encode_rows() const;
   static Rows decode_rows(std::string_view bytes);

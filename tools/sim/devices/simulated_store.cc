@@ -1,8 +1,10 @@
 #include "sim/devices/simulated_store.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/check.h"
+#include "protocol/retention/row_expiry.h"
 #include "sim/devices/replication_monitor.h"
 
 namespace tideline::sim {
@@ -50,14 +52,41 @@ void SimulatedStore::start_scan(ReadId id, const ScanRequest& request) {
 void SimulatedStore::write_row(const RowKey& key, const Value& value, const RowVersion& version) {
   check_contract(pending_chunk_count_ == 0, "write while a snapshot chunk is being stored");
   check_key(key);
-  const auto& [row_key, row_value] =
-      writes_since_checkpoint_.emplace_back(Rows::encode_row_key(key), encode(value));
+  const auto& [row_key, row_value] = writes_since_checkpoint_.emplace_back(
+      Rows::encode_row_key(key), find_expired_value(key, value).value_or(encode(value)));
   if (is_request_row(key.kind) && (!value.is_present() || rows_.has_row(row_key))) {
     check_contract(false, fmt::format("the outcome of request {} is replaced or deleted", key.item));
   }
   has_shadow_rows_ |= key.kind == RowKind::kShadowRequest;
-  versioned_reader_.record_write(key, value, version);
+  if (!horizons_.has_item_expired(key.item)) versioned_reader_.record_write(key, value, version);
   rows_.write_row(row_key, row_value);
+  invalidate_cached_value();
+}
+
+std::optional<std::string> SimulatedStore::find_expired_value(const RowKey& key, const Value& value) const {
+  if (!is_request_row(key.kind))
+    return horizons_.has_item_expired(key.item) ? std::optional(encode(Value{})) : std::nullopt;
+  RequestRowValue row;
+  if (horizons_.clock == 0 || !decode(value.bytes, row)) return std::nullopt;
+  const RowExpiry expiry = apply_expiry(horizons_, key.item, row);
+  if (expiry == RowExpiry::kNone) return std::nullopt;
+  return expiry == RowExpiry::kRow ? encode(Value{}) : encode(Value::make_bytes(encode(row)));
+}
+
+void SimulatedStore::set_horizons(const Horizons& horizons) {
+  horizons_ = horizons;
+  if (horizons.clock == 0) return;
+  const size_t first_write_index = writes_since_checkpoint_.size();
+  rows_.visit_rows([&](const RowKey& key, std::string_view encoded_value) {
+    Value value;
+    TIDELINE_CHECK(decode(encoded_value, value));
+    std::optional<std::string> replacement = find_expired_value(key, value);
+    if (!replacement) return;
+    versioned_reader_.record_write(key, Value{}, {horizons.clock});
+    writes_since_checkpoint_.emplace_back(Rows::encode_row_key(key), *std::move(replacement));
+  });
+  for (const auto& [key, value] : std::span(writes_since_checkpoint_).subspan(first_write_index))
+    rows_.write_row(key, value);
   invalidate_cached_value();
 }
 

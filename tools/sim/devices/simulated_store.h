@@ -33,6 +33,8 @@ class SimulatedStore final : public ShardStore {
   bool has_shadow_rows() const override { return has_shadow_rows_; }
   VersionedReader& get_versioned_reader() override { return versioned_reader_; }
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
+  // Removes all expired data at once, which is the earliest that the contract permits.
+  void set_horizons(const Horizons& horizons) override;
   bool is_backlogged() const override { return is_backlogged_; }
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;
@@ -53,6 +55,8 @@ class SimulatedStore final : public ShardStore {
 
   void check_contract(bool condition, std::string_view description) const;
   void check_key(const RowKey& key) const;
+  // Returns the encoded Value that replaces `value` under horizons_, or none if it stays.
+  std::optional<std::string> find_expired_value(const RowKey& key, const Value& value) const;
   void invalidate_cached_value();
   // Evaluates `read` now or at a later time, and reports its result after that.
   void schedule_read(ReadId id, std::function<std::string()> read);
@@ -72,6 +76,7 @@ class SimulatedStore final : public ShardStore {
   ShardDisk& disk_;
 
   Rows rows_;
+  Horizons horizons_;
   SimulatedVersionedReader versioned_reader_;
   WriteList writes_since_checkpoint_;
   std::string cached_value_;

@@ -5,6 +5,7 @@
 #include "sim/driver/idle_read_check.h"
 #include "sim/driver/lasting_faults.h"
 #include "sim/driver/random_spec.h"
+#include "sim/driver/retention_driver.h"
 #include "sim/driver/workload_driver.h"
 
 namespace tideline::sim {
@@ -14,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kRollbackRunInterval = 7;
 constexpr uint64_t kLastingFaultRunInterval = 2 * kRollbackRunInterval;
+// Coprime with those, so that data expires under every kind of fault.
+constexpr uint64_t kRetentionRunInterval = 5;
 constexpr double kRetryRunProbability = 0.05;
 // The default of StorageOptions::snapshot_timeout.
 constexpr Duration kCatchUpTimeout = 30s;
@@ -43,6 +46,7 @@ void RunStatistics::add_statistics(const RunStatistics& other) {
   add_counters(counters, other.counters);
   fault_count += other.fault_count;
   duplicate_count += other.duplicate_count;
+  expired_count += other.expired_count;
   pass_count += other.pass_count;
   partition_count += other.partition_count;
   inconclusive_partition_count += other.inconclusive_partition_count;
@@ -73,6 +77,17 @@ RunStatistics run_random_simulation(Environment& environment) {
     injector.restrict_to_rollbacks(/*max_fault_interval=*/1500ms);
     requests_per_second = 400;
   }
+  std::optional<RetentionDriver> retention_driver;
+  if (workload_options.seed % kRetentionRunInterval == 0) {
+    const bool expires_results = random.draw_bool(0.25);
+    retention_driver.emplace(cluster,
+                             checker::RetentionWorkload::Options{.seed = random.draw_bits(),
+                                                                 .retention = random.draw_duration(400ms, 2s),
+                                                                 .expires_results = expires_results});
+    // The history checker needs the results of its requests, and must know every row of a page.
+    if (expires_results) max_pending_count = 0;
+    workload_options.sends_pages = false;
+  }
   WorkloadDriver driver(cluster, workload_options, requests_per_second, max_pending_count);
   driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
 
@@ -81,7 +96,9 @@ RunStatistics run_random_simulation(Environment& environment) {
   } else {
     injector.run_with_faults(random.draw_duration(3s, 9s));
   }
+  if (retention_driver) retention_driver->stop_requests();
   const checker::CheckStatistics history = driver.finish_and_check();
+  const uint64_t expired_count = retention_driver ? retention_driver->finish_and_check() : 0;
   // During the faults the logs keep nothing for followers, which causes the most snapshots.
   cluster.set_catch_up_timeout(kCatchUpTimeout);
   move_leaders_home(cluster, injector.get_moved_shards());
@@ -96,6 +113,7 @@ RunStatistics run_random_simulation(Environment& environment) {
   return {counters,
           injector.get_fault_count(),
           history.duplicate_count,
+          expired_count,
           history.pass_count,
           history.partition_count,
           history.inconclusive_partition_count,

@@ -14,6 +14,7 @@ struct RunStatistics {
   Counters counters;
   uint64_t fault_count = 0;
   uint64_t duplicate_count = 0;
+  uint64_t expired_count = 0;
   uint64_t pass_count = 0;
   uint64_t partition_count = 0;
   uint64_t inconclusive_partition_count = 0;

@@ -19,6 +19,7 @@ void print_totals(const SeedTotals& totals) {
   TIDELINE_COUNTERS(TIDELINE_PRINT_COUNTER)
 #undef TIDELINE_PRINT_COUNTER
   print_total("duplicates", statistics.duplicate_count, "Resends answered with a stored outcome");
+  print_total("expired_sends", statistics.expired_count, "Sends that were older than the retention");
   print_total("passes", statistics.pass_count, "Complete passes over a shard of a pinned snapshot");
   print_total("partitions", statistics.partition_count, "Partitions whose history was checked");
   print_total("inconclusive_partitions", statistics.inconclusive_partition_count,

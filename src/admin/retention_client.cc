@@ -1,0 +1,229 @@
+#include "admin/retention_client.h"
+
+#include <fmt/format.h>
+#include <grpcpp/grpcpp.h>
+
+#include <future>
+#include <thread>
+
+#include "admin/admin_credentials.h"
+#include "config/units.h"
+#include "rpc/channel_target.h"
+#include "tideline/v1/retention.grpc.pb.h"
+#include "tideline/v1/tideline.grpc.pb.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kCallTimeout = std::chrono::seconds(3);
+constexpr Duration kUpdatePollInterval = std::chrono::milliseconds(200);
+constexpr Duration kPurgePollInterval = std::chrono::seconds(1);
+constexpr int kReconnectDelayMs = 500;
+
+std::shared_ptr<grpc::Channel> create_channel(const std::string& address,
+                                              const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectDelayMs);
+  return grpc::CreateCustomChannel(make_channel_target(address), credentials, arguments);
+}
+
+// Throws if a repeated call would fail too.
+template <typename Stub, typename Request, typename Response>
+grpc::Status call_method(const std::string& node_name, const std::shared_ptr<grpc::Channel>& channel,
+                         grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                         const Request& request, Response& response) {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+  grpc::Status status = (Stub(channel).*method)(&context, request, &response);
+  if (status.ok() || status.error_code() == grpc::UNAVAILABLE ||
+      status.error_code() == grpc::DEADLINE_EXCEEDED)
+    return status;
+  throw std::runtime_error(fmt::format(
+      "{} refused the request: {}", node_name,
+      status.error_code() == grpc::UNIMPLEMENTED ? "its release has no retention" : status.error_message()));
+}
+
+void add_replica(const std::string& node_name, const v1::NodeRetention::Replica& message,
+                 ClusterRetention& cluster) {
+  ReplicaRetention replica{node_name};
+  if (message.shard() >= cluster.shards.size() || !decode(message.settings(), replica.settings) ||
+      !decode(message.horizons(), replica.horizons) || !decode(message.purged_scope(), replica.purged_scope))
+    throw std::runtime_error(fmt::format("the retention that {} reports is malformed", node_name));
+  cluster.settings.merge_settings(replica.settings);
+  cluster.horizons.merge_horizons(replica.horizons);
+  cluster.clock = std::max(cluster.clock, message.leader_clock());
+  PurgeScope& purged = cluster.purged_scope;
+  purged = {std::min(purged.write_clock, replica.purged_scope.write_clock),
+            std::min(purged.result_clock, replica.purged_scope.result_clock)};
+  if (message.has_untimed_write_age_us()) {
+    cluster.untimed_write_age = std::min(cluster.untimed_write_age.value_or(Duration::max()),
+                                         Duration(message.untimed_write_age_us()));
+  }
+  cluster.shards[message.shard()].push_back(std::move(replica));
+}
+
+bool covers_settings(RetentionSettings logged, const RetentionSettings& settings) {
+  const RetentionSettings previous = logged;
+  logged.merge_settings(settings);
+  return logged == previous;
+}
+
+}  // namespace
+
+RetentionClient::RetentionClient(const ClusterConfig& config, const std::string& identity)
+    : cluster_id_(config.cluster_id) {
+  const auto credentials = make_admin_credentials(config.tls_directory, identity);
+  for (const NodeConfig& node : config.nodes)
+    nodes_.push_back({node.name, create_channel(node.client.advertised.to_string(), credentials)});
+}
+
+RetentionClient::RetentionClient(const std::vector<std::string>& endpoints,
+                                 const std::filesystem::path& tls_directory, const std::string& identity) {
+  const auto credentials = make_admin_credentials(tls_directory, identity);
+  grpc::Status status;
+  for (const std::string& endpoint : endpoints) {
+    const std::shared_ptr<grpc::Channel> channel = create_channel(endpoint, credentials);
+    v1::ClusterDescription description;
+    status =
+        call_method(endpoint, channel, &v1::Tideline::Stub::Describe, v1::DescribeRequest(), description);
+    if (!status.ok()) continue;
+    cluster_id_ = description.cluster_id();
+    for (const v1::ClusterDescription::Node& node : description.nodes()) {
+      const bool has_answered = node.name() == description.node_name();
+      nodes_.push_back(
+          {node.name(), has_answered ? channel : create_channel(node.client_address(), credentials)});
+    }
+    return;
+  }
+  throw std::runtime_error(fmt::format("no endpoint answers: {}", status.error_message()));
+}
+
+std::optional<ClusterRetention> RetentionClient::query_nodes(std::string& cause) const {
+  v1::GetRetentionRequest request;
+  request.set_cluster_id(cluster_id_);
+  std::vector<v1::NodeRetention> responses(nodes_.size());
+  std::vector<std::future<grpc::Status>> calls;
+  calls.reserve(nodes_.size());
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    calls.push_back(std::async(std::launch::async, [&, index] {
+      return call_method(nodes_[index].name, nodes_[index].channel, &v1::Retention::Stub::GetRetention,
+                         request, responses[index]);
+    }));
+  }
+  ClusterRetention cluster{.purged_scope = {UINT64_MAX, UINT64_MAX}};
+  std::vector<bool> has_leader;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (const grpc::Status status = calls[index].get(); !status.ok()) {
+      cluster.node_errors.push_back(
+          fmt::format("{} does not answer: {}", nodes_[index].name, status.error_message()));
+      continue;
+    }
+    cluster.shards.resize(std::max<size_t>(cluster.shards.size(), responses[index].shard_count()));
+    has_leader.resize(cluster.shards.size());
+    for (const v1::NodeRetention::Replica& replica : responses[index].replicas()) {
+      add_replica(nodes_[index].name, replica, cluster);
+      if (replica.has_leader_clock()) has_leader[replica.shard()] = true;
+    }
+  }
+  const auto is_incomplete = [](const auto& replicas) { return replicas.size() < kReplicaCount; };
+  if (std::ranges::any_of(cluster.shards, is_incomplete)) cluster.purged_scope = {};
+  const auto leaderless = std::find(has_leader.begin(), has_leader.end(), false);
+  if (!has_leader.empty() && leaderless == has_leader.end()) return cluster;
+  cause = has_leader.empty() ? cluster.node_errors.front()
+                             : fmt::format("shard {} has no leader", leaderless - has_leader.begin());
+  return std::nullopt;
+}
+
+ClusterRetention RetentionClient::poll_nodes(Duration timeout, Duration interval,
+                                             const WaitCause& find_cause) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    std::string cause;
+    if (std::optional<ClusterRetention> cluster = query_nodes(cause)) {
+      cause = find_cause(*cluster);
+      if (cause.empty()) return *std::move(cluster);
+    }
+    if (std::chrono::steady_clock::now() >= deadline)
+      throw std::runtime_error(fmt::format("timeout after {}: {}", format_duration(timeout), cause));
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+ClusterRetention RetentionClient::fetch_retention(Duration timeout) const {
+  return poll_nodes(timeout, kUpdatePollInterval, [](const ClusterRetention&) { return ""; });
+}
+
+void RetentionClient::send_settings(const RetentionSettings& settings) const {
+  v1::UpdateRetentionRequest request;
+  request.set_cluster_id(cluster_id_);
+  request.set_settings(encode(settings));
+  for (const Node& node : nodes_) {
+    v1::UpdateRetentionResponse response;
+    if (call_method(node.name, node.channel, &v1::Retention::Stub::UpdateRetention, request, response).ok())
+      return;
+  }
+}
+
+void RetentionClient::update_settings(const RetentionSettings& settings, Duration timeout) const {
+  poll_nodes(timeout, kUpdatePollInterval, [&](const ClusterRetention& cluster) -> std::string {
+    const auto has_logged = [&](const ReplicaRetention& replica) {
+      return covers_settings(replica.settings, settings);
+    };
+    for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
+      if (std::ranges::any_of(cluster.shards[shard], has_logged)) continue;
+      send_settings(settings);
+      return fmt::format("shard {} has not logged the request, which may still take effect", shard);
+    }
+    return "";
+  });
+}
+
+void RetentionClient::set_policy(const ClusterRetention& current, RetentionPolicy policy,
+                                 Duration timeout) const {
+  check_policy_change(current, policy);
+  policy.version = current.settings.policy.version + 1;
+  policy.start_clock = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  update_settings({.policy = policy}, timeout);
+  if (fetch_retention(timeout).settings.policy != policy)
+    throw std::runtime_error("another command has replaced the policy at the same time");
+}
+
+void RetentionClient::wait_until_purged(const PurgeScope& scope, Duration timeout) const {
+  poll_nodes(timeout, kPurgePollInterval, [&](const ClusterRetention& cluster) -> std::string {
+    for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
+      if (cluster.shards[shard].size() < kReplicaCount) {
+        return fmt::format("a replica of shard {} is missing ({}); the purge continues", shard,
+                           fmt::join(cluster.node_errors, "; "));
+      }
+      for (const ReplicaRetention& replica : cluster.shards[shard]) {
+        if (replica.purged_scope.write_clock < scope.write_clock ||
+            replica.purged_scope.result_clock < scope.result_clock)
+          return fmt::format("{} has not finished shard {}; the purge continues", replica.node_name, shard);
+      }
+    }
+    return "";
+  });
+}
+
+void check_policy_change(const ClusterRetention& current, const RetentionPolicy& policy) {
+  if (const std::string error = find_policy_error(policy); !error.empty()) throw std::runtime_error(error);
+  Horizons horizons = current.horizons;
+  for (const HistoryPolicy& history : policy.history) horizons.get_history_horizon(history.prefix);
+  if (horizons.history.size() > kMaxHistoryPrefixCount) {
+    throw std::runtime_error(fmt::format("the cluster would have had {} history prefixes; the limit is {}",
+                                         horizons.history.size(), kMaxHistoryPrefixCount));
+  }
+  const Duration age = current.untimed_write_age.value_or(Duration::max());
+  if (policy.request_id_duration_us != 0 && current.horizons.request_ids.clock == 0 &&
+      age < RetentionClient::kUntimedWriteWindow) {
+    throw std::runtime_error(
+        fmt::format("a write without a request time arrived {}s ago, and a retention of request ids would "
+                    "answer such writes as "
+                    "EXPIRED. Give every write a UUIDv7 as its id, or a request_time, and repeat this "
+                    "command after {} without one",
+                    age / std::chrono::seconds(1), format_duration(RetentionClient::kUntimedWriteWindow)));
+  }
+}
+
+}  // namespace tideline

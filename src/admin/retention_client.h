@@ -1,0 +1,81 @@
+// Reads and changes the retention of a running cluster, and requests its purges.
+//
+// Methods throw std::runtime_error with the cause.
+#pragma once
+
+#include <grpcpp/channel.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "model/horizons.h"
+#include "model/retention_settings.h"
+
+namespace tideline {
+
+struct ReplicaRetention {
+  std::string node_name;
+  RetentionSettings settings;
+  Horizons horizons;
+  PurgeScope purged_scope;
+};
+
+struct ClusterRetention {
+  // The newest among all replicas.
+  RetentionSettings settings;
+  // The highest among all replicas.
+  Horizons horizons;
+  // What every replica has purged. It is the default unless all have answered.
+  PurgeScope purged_scope;
+  // No confirmed write has a higher clock.
+  uint64_t clock = 0;
+  // The time since a leader last got a write without a request time.
+  std::optional<Duration> untimed_write_age;
+  // For each shard, the replicas that have answered.
+  std::vector<std::vector<ReplicaRetention>> shards;
+  // Why the other nodes have not.
+  std::vector<std::string> node_errors;
+};
+
+class RetentionClient {
+ public:
+  // Writes without a request time prevent the retention of request ids for this long.
+  static constexpr Duration kUntimedWriteWindow = std::chrono::minutes(1);
+
+  // The arguments are those of AdminClient. It asks `endpoints` for the other nodes.
+  explicit RetentionClient(const ClusterConfig& config, const std::string& identity = "");
+  RetentionClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory,
+                  const std::string& identity = "");
+
+  // Waits until a leader of each shard has answered.
+  ClusterRetention fetch_retention(Duration timeout) const;
+  // Replaces the durations of `current`, and returns once each shard has logged them.
+  void set_policy(const ClusterRetention& current, RetentionPolicy policy, Duration timeout) const;
+  // Returns once each shard has logged at least `settings`.
+  void update_settings(const RetentionSettings& settings, Duration timeout) const;
+  // Returns once every replica has purged at least `scope`, in both of its clocks.
+  void wait_until_purged(const PurgeScope& scope, Duration timeout) const;
+
+ private:
+  struct Node {
+    std::string name;
+    std::shared_ptr<grpc::Channel> channel;
+  };
+  // Returns why the caller must wait, or an empty string.
+  using WaitCause = std::function<std::string(const ClusterRetention&)>;
+
+  // Returns none unless a leader of each shard has answered, and then sets `cause`.
+  std::optional<ClusterRetention> query_nodes(std::string& cause) const;
+  ClusterRetention poll_nodes(Duration timeout, Duration interval, const WaitCause& find_cause) const;
+  void send_settings(const RetentionSettings& settings) const;
+
+  std::string cluster_id_;
+  std::vector<Node> nodes_;
+};
+
+// Throws if `policy` is invalid, or would make the cluster refuse writes that it now gets.
+void check_policy_change(const ClusterRetention& current, const RetentionPolicy& policy);
+
+}  // namespace tideline

@@ -1,0 +1,32 @@
+#include "model/retention_settings.h"
+
+#include <fmt/format.h>
+
+#include "model/limits.h"
+
+namespace tideline {
+namespace {
+
+constexpr uint64_t kMinDurationUs = 1'000'000;
+
+bool is_too_short(uint64_t duration_us) { return duration_us != 0 && duration_us < kMinDurationUs; }
+
+}  // namespace
+
+std::string find_policy_error(const RetentionPolicy& policy) {
+  if (is_too_short(policy.request_id_duration_us)) return "the retention of request ids must be at least 1s";
+  if (is_too_short(policy.result_duration_us)) return "the retention of results must be at least 1s";
+  if (policy.history.size() > kMaxHistoryPrefixCount)
+    return fmt::format("the policy has {} history prefixes; the limit is {}", policy.history.size(),
+                       kMaxHistoryPrefixCount);
+  for (const auto& [prefix, duration_us] : policy.history) {
+    if (prefix.size() > kMaxItemBytes - kStampSuffixBytes)
+      return fmt::format("a history prefix has {} bytes; the limit is {}", prefix.size(),
+                         kMaxItemBytes - kStampSuffixBytes);
+    if (duration_us < kMinDurationUs)
+      return fmt::format("the retention of the history {:?} must be at least 1s", prefix);
+  }
+  return {};
+}
+
+}  // namespace tideline

@@ -1,0 +1,61 @@
+// What operators have asked of all shards. Any two values merge, so they may travel in any order.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace tideline {
+
+struct HistoryPolicy {
+  std::string prefix;
+  uint64_t duration_us = 0;
+
+  auto operator<=>(const HistoryPolicy&) const = default;
+  TIDELINE_FIELDS(prefix, duration_us)
+};
+
+// A duration of 0 means forever.
+struct RetentionPolicy {
+  // The policy with the higher version wins. It is 0 until an operator sets one.
+  uint64_t version = 0;
+  // The time of day that the operator has confirmed.
+  uint64_t start_clock = 0;
+  uint64_t request_id_duration_us = 0;
+  uint64_t result_duration_us = 0;
+  std::vector<HistoryPolicy> history;
+
+  // Results never outlast their request ids.
+  uint64_t get_effective_result_duration() const {
+    const auto [shorter, longer] = std::minmax(request_id_duration_us, result_duration_us);
+    return shorter != 0 ? shorter : longer;
+  }
+  auto operator<=>(const RetentionPolicy&) const = default;
+  TIDELINE_FIELDS(version, start_clock, request_id_duration_us, result_duration_us, history)
+};
+
+// Every checkpoint has all history prefixes that a policy has ever had.
+constexpr size_t kMaxHistoryPrefixCount = 64;
+
+// Returns the field, the value and the limit if `policy` is invalid, and otherwise an empty string.
+std::string find_policy_error(const RetentionPolicy& policy);
+
+struct RetentionSettings {
+  RetentionPolicy policy;
+  // The clock of the last request for a purge of what was deleted until then.
+  uint64_t purge_clock = 0;
+  // The same for an erasure, whose purge also waits until the results until then have expired.
+  uint64_t erasure_clock = 0;
+
+  void merge_settings(const RetentionSettings& other) {
+    if (policy < other.policy) policy = other.policy;
+    purge_clock = std::max(purge_clock, other.purge_clock);
+    erasure_clock = std::max(erasure_clock, other.erasure_clock);
+  }
+  bool operator==(const RetentionSettings&) const = default;
+  TIDELINE_FIELDS(policy, purge_clock, erasure_clock)
+};
+
+}  // namespace tideline

@@ -1,0 +1,20 @@
+// The message that spreads the operators' retention settings.
+#pragma once
+
+#include "model/retention_settings.h"
+#include "protocol/messages/schema.h"
+
+namespace tideline {
+
+// From the node that an operator has called, and from each leader to that of the next shard. So all shards
+// get the settings that one has logged.
+struct RetentionUpdate {
+  static constexpr MessageSchema kSchema{120, Route::kLeader, Lane::kControl, Relay::kAllowed, kVersion5};
+
+  RetentionSettings settings;
+  TIDELINE_FIELDS(settings)
+};
+
+using RetentionMessages = MessageList<RetentionUpdate>;
+
+}  // namespace tideline

@@ -1,0 +1,32 @@
+// What a leader's evaluator needs to know about retention.
+#pragma once
+
+#include "protocol/planted_bug.h"
+#include "protocol/request_id/row_plan.h"
+#include "protocol/retention/row_expiry.h"
+
+namespace tideline {
+
+struct ExpiryCheck {
+  // For a write. Returns true if the shard may have dropped a row of an earlier send. The caller has loaded
+  // the rows before, because the store drops them only by horizons that this object has had.
+  bool has_request_expired(const ShardRequestId& request) {
+    const uint64_t time = get_request_time(request.id, request.declared_time);
+    has_untimed_write |= time == 0;
+    return horizons.request_ids.has_expired(time) && !is_planted(PlantedBug::ignore_request_time);
+  }
+  // Returns RequestRowHeader::future_time for the rows of `request`.
+  uint64_t get_future_time(const ShardRequestId& request) const {
+    const bool is_ahead = request.declared_time > min_stamp_clock + kMaxUnstoredLeadUs;
+    return is_ahead && !is_planted(PlantedBug::forget_future_time) ? request.declared_time : 0;
+  }
+
+  // Those of the leader's sealed epochs.
+  Horizons horizons;
+  // No later stamp of a transaction with this shard is lower.
+  uint64_t min_stamp_clock = 0;
+  // RetentionKeeper clears it.
+  bool has_untimed_write = false;
+};
+
+}  // namespace tideline

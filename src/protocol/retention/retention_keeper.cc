@@ -1,0 +1,69 @@
+#include "protocol/retention/retention_keeper.h"
+
+#include "protocol/retention/retention_schedule.h"
+#include "protocol/snapshot/resolved_clock.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kUpdateInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void RetentionKeeper::resume_from_state(const LogState& state) {
+  record_ = state.get_retention();
+  check_.horizons = record_.horizons;
+  check_.min_stamp_clock = builder_.get_clock();
+}
+
+void RetentionKeeper::handle_update(const RetentionUpdate& update) {
+  if (!adopt_settings(update.settings, clock_.wall_clock, record_)) return;
+  next_update_time_ = Time::min();
+  request_record();
+}
+
+void RetentionKeeper::on_heartbeat() {
+  const Time now = clock_.now;
+  check_.min_stamp_clock = builder_.get_clock();
+  if (std::exchange(check_.has_untimed_write, false)) untimed_write_time_ = now;
+  if (record_.settings == RetentionSettings()) return;
+  if (now >= next_update_time_) {
+    next_update_time_ = now + kUpdateInterval;
+    router_.send_to_leader(next_shard_, RetentionUpdate{record_.settings});
+  }
+  const std::optional<Duration> interval = get_advance_interval(record_.settings.policy);
+  if (interval && now - last_advance_time_ >= *interval && clock_.wall_clock > record_.trusted_clock)
+    request_record();
+  const std::optional<uint64_t> write_clock = find_due_purge(record_);
+  if (!write_clock || builder_.get_clock() < *write_clock) return;
+  // An idle shard must log its clock to resolve it.
+  if (applied_state_.get_clock() < *write_clock) builder_.take_position();
+  const uint64_t resolved_clock = ResolvedClock(applied_state_).compute_shard_clock();
+  if (resolved_clock < *write_clock) return;
+  start_purge(resolved_clock, record_);
+  request_record();
+}
+
+std::optional<Duration> RetentionKeeper::get_untimed_write_age() const {
+  if (check_.has_untimed_write) return Duration(0);
+  return untimed_write_time_ ? std::optional(clock_.now - *untimed_write_time_) : std::nullopt;
+}
+
+void RetentionKeeper::request_record() {
+  is_record_due_ = true;
+  builder_.take_position();
+}
+
+void RetentionKeeper::append_record() {
+  is_record_due_ = false;
+  // The shard's own clock would stay in the future after the wall clocks have been there.
+  advance_horizons(clock_.wall_clock, clock_.now - std::exchange(last_advance_time_, clock_.now), record_);
+  // A snapshot at an earlier clock may already have been read.
+  record_.horizons.clock = builder_.create_stamp(0).clock;
+  // The templates of a checkpoint can contain the values of recent records.
+  if (record_.horizons.purge != check_.horizons.purge) builder_.discard_templates();
+  builder_.append_record(record_);
+  check_.horizons = record_.horizons;
+}
+
+}  // namespace tideline

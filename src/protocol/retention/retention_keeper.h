@@ -1,0 +1,56 @@
+// A leader's part of retention: it logs the settings and the advancing horizons, and starts the purges.
+#pragma once
+
+#include "protocol/messages/retention.h"
+#include "protocol/messaging/leader_router.h"
+#include "protocol/records/epoch_builder.h"
+#include "protocol/retention/expiry_check.h"
+#include "protocol/worker_clock.h"
+
+namespace tideline {
+
+class RetentionKeeper {
+ public:
+  // `applied_state` is that of the replica, and `check` that of the leader's evaluator.
+  RetentionKeeper(const WorkerClock& clock, LeaderRouter& router, size_t shard_count, EpochBuilder& builder,
+                  const LogState& applied_state, ExpiryCheck& check)
+      : clock_(clock),
+        router_(router),
+        next_shard_(static_cast<ShardId>((builder.get_shard() + 1) % shard_count)),
+        builder_(builder),
+        applied_state_(applied_state),
+        check_(check),
+        last_advance_time_(clock.now) {}
+
+  // `state` reflects all earlier epochs, and the builder has resumed from it.
+  void resume_from_state(const LogState& state);
+  void handle_update(const RetentionUpdate& update);
+  void on_heartbeat();
+  // Must directly precede the sealing of an epoch. New horizons thus never govern a write of their own epoch,
+  // and replicas can pass them to their stores between epochs.
+  void complete_epoch() {
+    if (is_record_due_) append_record();
+  }
+
+  // Returns how long ago this leader last got a write without a request time, if it has.
+  std::optional<Duration> get_untimed_write_age() const;
+
+ private:
+  void request_record();
+  void append_record();
+
+  const WorkerClock& clock_;
+  LeaderRouter& router_;
+  const ShardId next_shard_;
+  EpochBuilder& builder_;
+  const LogState& applied_state_;
+  ExpiryCheck& check_;
+  // The next record to log.
+  RetentionRecord record_;
+  bool is_record_due_ = false;
+  Time last_advance_time_;
+  Time next_update_time_ = Time::min();
+  std::optional<Time> untimed_write_time_;
+};
+
+}  // namespace tideline

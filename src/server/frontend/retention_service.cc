@@ -1,0 +1,99 @@
+#include "server/frontend/retention_service.h"
+
+#include <fmt/format.h>
+
+#include "protocol/replica.h"
+#include "server/frontend/authorization.h"
+#include "server/frontend/call.h"
+#include "server/logging.h"
+#include "tideline/v1/retention.grpc.pb.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kWorkerTimeout = std::chrono::seconds(2);
+
+v1::NodeRetention::Replica describe_replica(Replica& replica) {
+  const RetentionRecord& record = replica.get_applied_state().get_retention();
+  v1::NodeRetention::Replica message;
+  message.set_shard(replica.get_shard());
+  message.set_settings(encode(record.settings));
+  message.set_horizons(encode(record.horizons));
+  message.set_purged_scope(encode(replica.get_state().store.get_purged_scope()));
+  if (Leader* leader = replica.get_leader()) {
+    message.set_leader_clock(leader->take_clock().clock);
+    if (const std::optional<Duration> age = leader->get_retention().get_untimed_write_age())
+      message.set_untimed_write_age_us(age->count());
+  }
+  return message;
+}
+
+class RetentionService final : public v1::Retention::Service {
+ public:
+  RetentionService(NodeRuntime& runtime, Authorizer& authorizer)
+      : runtime_(runtime), authorizer_(authorizer) {}
+
+  grpc::Status GetRetention(grpc::ServerContext* context, const v1::GetRetentionRequest* request,
+                            v1::NodeRetention* response) override {
+    if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
+    const Topology& topology = runtime_.get_topology();
+    response->set_shard_count(static_cast<uint32_t>(topology.shards.size()));
+    std::vector<std::future<v1::NodeRetention::Replica>> replicas;
+    for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+      if (topology.find_replica_index(shard, runtime_.get_options().node) < 0) continue;
+      const auto promise = std::make_shared<std::promise<v1::NodeRetention::Replica>>();
+      replicas.push_back(promise->get_future());
+      runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([promise, shard](Worker& worker) {
+        promise->set_value(describe_replica(worker.get_replica(shard)));
+      });
+    }
+    const auto deadline = std::chrono::steady_clock::now() + kWorkerTimeout;
+    try {
+      for (auto& replica : replicas) {
+        if (replica.wait_until(deadline) != std::future_status::ready)
+          return {grpc::StatusCode::UNAVAILABLE, "a worker of the node does not answer"};
+        *response->add_replicas() = replica.get();
+      }
+    } catch (const std::future_error&) {
+      return {grpc::StatusCode::UNAVAILABLE, "the node has stopped"};
+    }
+    return grpc::Status::OK;
+  }
+
+  grpc::Status UpdateRetention(grpc::ServerContext* context, const v1::UpdateRetentionRequest* request,
+                               v1::UpdateRetentionResponse* /*response*/) override {
+    if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
+    RetentionSettings settings;
+    if (!decode(request->settings(), settings))
+      return {grpc::StatusCode::INVALID_ARGUMENT, "settings is malformed"};
+    if (const std::string error = find_policy_error(settings.policy); !error.empty())
+      return {grpc::StatusCode::INVALID_ARGUMENT, error};
+    log_event("retention update requested", {{"policy_version", settings.policy.version},
+                                             {"purge_clock", settings.purge_clock},
+                                             {"erasure_clock", settings.erasure_clock},
+                                             {"client", context->peer()}});
+    runtime_.get_worker(0).post_task([settings](Worker& worker) { worker.request_retention(settings); });
+    return grpc::Status::OK;
+  }
+
+ private:
+  grpc::Status check_call(const grpc::ServerContext& context, const std::string& cluster_id) const {
+    grpc::Status status = authorizer_.check_caller(context, CertificateRole::kAdmin).status;
+    if (!status.ok()) return status;
+    if (cluster_id == runtime_.get_config().cluster_id) return check_serving(runtime_);
+    return {grpc::StatusCode::INVALID_ARGUMENT,
+            fmt::format("cluster_id is {:.64}, but the node belongs to {}", cluster_id,
+                        runtime_.get_config().cluster_id)};
+  }
+
+  NodeRuntime& runtime_;
+  Authorizer& authorizer_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> make_retention_service(NodeRuntime& runtime, Authorizer& authorizer) {
+  return std::make_unique<RetentionService>(runtime, authorizer);
+}
+
+}  // namespace tideline

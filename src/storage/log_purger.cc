@@ -1,0 +1,24 @@
+#include "storage/log_purger.h"
+
+namespace tideline {
+
+void LogPurger::advance_purge(NodeLog& log, std::map<ShardId, DiskShardStore>& stores,
+                              Clock::time_point now) {
+  if (round_ && now >= round_->removal_time && log.finish_purge()) {
+    purged_scopes_ = std::move(round_->scopes);
+    round_.reset();
+  }
+  Scopes scopes;
+  bool needs_round = false;
+  for (auto& [shard, store] : stores) {
+    const std::shared_ptr<const Version> version = store.get_durable_version();
+    const PurgeScope scope = scopes[shard] = version->horizons->purge;
+    if (purged_scopes_[shard] > version->purged_scope) store.complete_purge(purged_scopes_[shard]);
+    needs_round |= scope > std::max(version->purged_scope, purged_scopes_[shard]);
+  }
+  if (!needs_round || round_) return;
+  log.start_purge();
+  round_ = {std::move(scopes), now + grace_period_};
+}
+
+}  // namespace tideline

@@ -1,0 +1,36 @@
+// Removes the old segments of a node's log when a store is being purged, since they have its deleted values
+// too.
+#pragma once
+
+#include <map>
+
+#include "storage/log/node_log.h"
+#include "storage/store/disk_shard_store.h"
+
+namespace tideline {
+
+class LogPurger {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // Followers and archivers have `grace_period` to read the last epochs before a purge.
+  explicit LogPurger(Clock::duration grace_period) : grace_period_(grace_period) {}
+
+  // One thread calls it periodically. It does not block.
+  void advance_purge(NodeLog& log, std::map<ShardId, DiskShardStore>& stores, Clock::time_point now);
+
+ private:
+  using Scopes = std::map<ShardId, PurgeScope>;
+  struct Round {
+    // The purges whose checkpoints were durable when it began.
+    Scopes scopes;
+    Clock::time_point removal_time;
+  };
+
+  const Clock::duration grace_period_;
+  std::optional<Round> round_;
+  // Those of the last complete round.
+  Scopes purged_scopes_;
+};
+
+}  // namespace tideline

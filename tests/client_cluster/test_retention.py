@@ -1,0 +1,135 @@
+"""Retention, range deletes and erasure against real clusters."""
+
+import json
+import os
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from local_cluster import run_cluster
+
+from tideline import Client, ClientOptions, Expired, Invalid, Transaction, Unknown
+
+OPTIONS = ("--round-trip-scale", "0.1", "--memory", "512MiB")
+
+
+@pytest.fixture
+def new_cluster(tmp_path):
+    with run_cluster(tmp_path, *OPTIONS) as cluster:
+        with Client(cluster.endpoints, ClientOptions(timeout=120)) as client:
+            yield cluster, client
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def list_items(client, partition):
+    return [row.item for row in client.execute(Transaction().scan(partition)).require_commit().rows[0]]
+
+
+def find_files_with(directory, value):
+    paths = []
+    for path in directory.rglob("*"):
+        try:
+            if path.is_file() and value in path.read_bytes():
+                paths.append(path)
+        except FileNotFoundError:
+            continue
+    return paths
+
+
+def test_retention_of_ids_is_refused_while_writes_lack_a_time(cluster):
+    cluster.run_command("put", "ann", "name", "Ann", "--id", "order-1")
+    output = cluster.run_command("retention", "set", "--request-ids", "30d", "--confirm", expected_status=1)
+    assert "a write without a request time arrived" in output
+    assert cluster.run_command("retention", "show").startswith("request-ids: forever\nresults: forever\n")
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (["retention", "set", "--history", "log/=400d"], "add --confirm"),
+        (["retention", "set", "--results", "30", "--confirm"], "expected forever, or from 1s"),
+        (["retention", "set", "--history", "=1d", "--confirm"], "expected PREFIX=DURATION"),
+        (["retention", "set", "--history", "a=1d", "--history", "ab=2d", "--confirm"], "cannot outlast"),
+        (["retention", "set", "--confirm"], "pass at least one of"),
+        (["erase", "kept"], "tideline retention set --results"),
+        (["delete-range", "kept", "a"], "pass START and END"),
+        (["delete-range", "kept", "z", "a"], "must be after START"),
+        (["delete-range", "kept", "--prefix", ""], "pass START and END"),
+    ],
+)
+def test_refused_command_changes_nothing(cluster, client, arguments, message):
+    client.execute(Transaction().put("kept", "name", "x")).require_commit()
+    assert message in cluster.run_command(*arguments, expected_status=1)
+    status = json.loads(cluster.run_command("retention", "show", "--json"))
+    assert [entry["duration_us"] for entry in status["retentions"]] == [0, 0]
+    assert list_items(client, "kept") == [b"name"]
+
+
+def test_delete_range_removes_exactly_its_rows_whatever_their_number_and_size(cluster, client):
+    for start in range(0, 24_000, 8000):
+        transaction = Transaction()
+        for index in range(start, start + 8000):
+            transaction.put("range", f"m/{index:05}", index)
+        client.execute(transaction).require_commit()
+    for index in range(10):
+        client.execute(Transaction().put("range", f"large/{index}", bytes(2**20))).require_commit()
+    assert cluster.run_command("delete-range", "range", "--prefix", "large/") == "deleted 10 rows\n"
+    assert cluster.run_command("delete-range", "range", "m/00001", "m/23999") == "deleted 23998 rows\n"
+    assert list_items(client, "range") == [b"m/00000", b"m/23999"]
+    assert cluster.run_command("delete-range", "range", "", "m/1") == "deleted 1 rows\n"
+
+
+def test_late_retry_is_expired_and_pays_nothing(new_cluster):
+    cluster, client = new_cluster
+    payment = (
+        Transaction().add("ann", "balance", -5).add("bob", "balance", 5).put_stamped("ann", "history/", 5)
+    )
+    order = {"request_id": "order-1", "request_time": datetime.now(UTC)}
+    client.execute(payment, **order).require_commit()
+    generated_id = client.execute(payment).require_commit().request_id
+    cluster.run_command("retention", "set", "--request-ids", "2s", "--history", "history/=2s", "--confirm")
+    wait_until(lambda: isinstance(client.execute(payment, request_id=generated_id), Expired))
+    assert isinstance(client.execute(payment, **order), Expired)
+    result = client.transact(lambda attempt: attempt.add("bob", "balance", 5), id_partition="ann", **order)
+    assert isinstance(result, Expired)
+    assert isinstance(client.look_up("ann", "order-1"), Unknown)
+    assert isinstance(client.execute(payment, request_time=datetime(1970, 1, 21, tzinfo=UTC)), Invalid)
+    wait_until(lambda: list_items(client, "ann") == [b"balance"])
+
+    add = ("add", "bob", "balance", "1", "--id", "order-2")
+    assert "expired: " in cluster.run_command(*add, expected_status=1)
+    cluster.run_command(*add, "--request-time", (datetime.now(UTC) + timedelta(hours=1)).isoformat())
+    assert cluster.run_command("get", "bob", "balance") == "11\n"
+    assert "10 of 10 shards have equal replicas" in cluster.run_command("compare-replicas")
+    # The cluster's own writes must not expire either.
+    assert "tokyo-2 serves" in cluster.run_command("cluster", "add-node", "tokyo")
+
+
+def test_erased_values_leave_results_and_files_and_a_resend_pays_nothing(new_cluster):
+    cluster, client = new_cluster
+    secret = os.urandom(32).hex().encode()
+    client.execute(
+        Transaction().put("ann", "address", secret).put_stamped("ann", "history/", secret)
+    ).require_commit()
+    # The shop's partition stores this request, and with it the customer's address.
+    payment = Transaction().add("tokyo/shop", "balance", 5).get("ann", "address")
+    assert client.execute(payment, request_id="order-1").require_commit().values[1] == secret
+    # A comparison writes the rows to tables.
+    cluster.run_command("compare-replicas")
+    assert {path.suffix == ".sst" for path in find_files_with(cluster.directory, secret)} == {False, True}
+
+    cluster.run_command("retention", "set", "--results", "1s", "--confirm")
+    output = cluster.run_command("erase", "ann", "--wait")
+    assert output.startswith("deleted 2 rows\n") and output.endswith("the erasure is complete\n")
+    assert find_files_with(cluster.directory, secret) == []
+    resend = client.execute(payment, request_id="order-1").require_commit()
+    assert (resend.is_duplicate, resend.has_expired_results, resend.values) == (True, True, {})
+    assert cluster.run_command("get", "tokyo/shop", "balance") == "5\n"
+    assert list_items(client, "ann") == []
+    assert ", complete\n" in cluster.run_command("retention", "show")
