@@ -22,6 +22,7 @@ A rebooted node is a new [incarnation](votes-belong-to-incarnations.md), which t
   Moving copies will need releases.
 - **A slot moves only while both other copies answer,** and only to a node that has answered. A joint membership that cannot be completed would add the arbiter to every quorum.
 - **An arbiter may be at the absent copy's own site,** so three sites with several nodes each survive a reboot beside a failed node.
+- **A start no longer waits its second for a node that a running majority has no link to.** That second was a third of the outage after a reboot.
 
 ## Tests
 

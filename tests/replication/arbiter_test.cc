@@ -98,10 +98,16 @@ class Arbiter : public Scenario {
 TEST_F(Arbiter, AdmitsARebootedLeaderAndThenARebootedFollower) {
   for (const NodeId node : {kVirginia, kOregon, kTokyo, kVirginia}) {
     reboot_node(node);
-    expect_deposit_within(3s);
+    expect_deposit_within(2s);
     run_for(3s);
   }
   EXPECT_EQ(read_values({virginia_wallet_}), "104");
+}
+
+TEST_F(Arbiter, StartDoesNotWaitForTheAbsentNode) {
+  reboot_node(kVirginia);
+  run_for(300ms);
+  EXPECT_TRUE(get_node(kVirginia).has_workers());
 }
 
 TEST_F(Arbiter, AdmitsARestoredCopy) {

@@ -32,11 +32,20 @@ bool LinkMonitor::record_reply(NodeId peer, const HelloReply& reply, Duration ro
   return !was_connected;
 }
 
-bool LinkMonitor::has_heard_all() const {
+bool LinkMonitor::has_heard_all(Time now) const {
+  size_t running_count = 1;
+  size_t active_count = 0;
+  bool has_unheard_node = false;
   for (NodeId node = 0; node < peers_.size(); ++node) {
-    if (node != node_ && topology_.nodes[node].is_active() && !peers_[node].has_replied) return false;
+    if (!topology_.nodes[node].is_active()) continue;
+    ++active_count;
+    if (node == node_) continue;
+    if (peers_[node].is_connected(now)) ++running_count;
+    if (peers_[node].has_replied) continue;
+    if (find_relay(node, now) != kNoNode) return false;
+    has_unheard_node = true;
   }
-  return true;
+  return !has_unheard_node || 2 * running_count > active_count;
 }
 
 std::vector<LinkState> LinkMonitor::update_links(Time now) {

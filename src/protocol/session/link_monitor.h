@@ -17,8 +17,9 @@ class LinkMonitor {
   void update_nodes();
   // Returns true if the link to `peer` has just become connected.
   bool record_reply(NodeId peer, const HelloReply& reply, Duration round_trip, Time now);
-  // True if every other active node has replied at some time.
-  bool has_heard_all() const;
+  // True if every other active node has replied at some time, apart from those that a running majority has no
+  // link to.
+  bool has_heard_all(Time now) const;
   // The result is indexed by NodeId.
   std::vector<LinkState> update_links(Time now);
   // Returns HelloReply::round_trips_ms as of the last update_links.

@@ -102,7 +102,8 @@ void PeerSessions::handle_reply(NodeId sender, ProcessId process, const HelloRep
 }
 
 void PeerSessions::start_workers_if_due(Time now) {
-  if (is_running_ || (now < created_at_ + config_.max_start_delay && !link_monitor_.has_heard_all())) return;
+  if (is_running_ || (now < created_at_ + config_.max_start_delay && !link_monitor_.has_heard_all(now)))
+    return;
   is_running_ = true;
   host_.start_workers();
   publish_links(now);

@@ -25,8 +25,8 @@ class SessionHost {
 
   // Sends `frame` in Lane::kControl.
   virtual void send_frame(NodeId receiver, std::string frame) = 0;
-  // Called once, when all other nodes have answered or after SessionConfig::max_start_delay. So the workers
-  // usually begin with the links and the cluster time.
+  // Called once, when all other nodes that run have answered or after SessionConfig::max_start_delay. So the
+  // workers usually begin with the links and the cluster time.
   virtual void start_workers() = 0;
   // Passes both arguments to Worker::set_links of every worker. It first follows start_workers at once.
   virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
