@@ -44,9 +44,11 @@ The workload has about 190,000 writes a second. The feed kept up with them in on
 The newest restorable instant was at most 5.6 s old. A restore took 1.4 s from a backup, and 4.3 s from the log alone; neither result was started or compared.
 An import of 20 million rows ran at 997,000 rows/s, limited by its one parsing thread.
 
+The local archivers at first shared 7 cores with the link emulator and the load generators, and now use their site's. With an unordered consumer, in three alternating runs of 8 s on a quieter host,
+that lowered the p99 excess from 15.5-24.8 to 12.7-14.0 ms; two of the earlier runs also waited for the host. The median delay was then 0.15 to 0.16 s, and the feed kept up in all six runs.
+
 ## Not done
 
-- A local cluster runs its archivers on the 7 cores of the link emulator and the load generators. That may explain both the excess and the late feed, and is the first thing to change.
 - The feed takes about 10 µs of CPU time per transaction. A stream builds generated messages, `ShardDecoder` decodes the open records twice, and each step visits every partial transaction.
 - Each stream that is behind decodes all shards by itself, so many consumers that restart at once multiply that cost.
 - No test puts a gap in the middle of an archive, or stops a consumer until it falls behind the shared transactions.

@@ -43,10 +43,11 @@ void start_archivers(const ClusterDirectory& directory, const ClusterConfig& con
   if (!std::filesystem::exists(get_flags_file(directory))) return;
   const auto flags =
       nlohmann::json::parse(read_file(get_flags_file(directory))).get<std::vector<std::string>>();
-  const ScopedAffinity affinity(CorePartition(config.sites.size()).other_cores);
+  const CorePartition cores(config.sites.size());
   for (const SiteConfig& site : config.sites) {
     const std::string name = get_archiver_name(site);
     if (Process::find_lock_holder(directory.get_pid_file(name))) continue;
+    const ScopedAffinity affinity(cores.site_cores[config.get_site_id(site.name)]);
     std::vector<std::string> arguments = {"archiver", "--config", directory.get_config_file(), "--site",
                                           site.name,  "--spool",  "spool/" + site.name};
     arguments.insert(arguments.end(), flags.begin(), flags.end());
