@@ -56,3 +56,11 @@ The row caches lose the memory of the resident tables: about 470 MB of 2.7 GB in
 
 Two tests assumed that a small row is read from the disk after a restart, or that nothing but retained buffers could shrink the row cache. `ABackgroundReadFillsTheCache` and `RetainedBuffersYieldToWritesAndDisplaceNoCachedRow`
 keep their assertions, and now use rows that are too large to be resident.
+
+## Not measured
+
+`node-crash` and `cold-start` have not been timed at 250,000/s on 40 million accounts with resident tables. Three costs of a takeover remain, and are the next suspects if those runs miss their targets:
+
+- `set_serving` indexes all rows of the write buffers at once, in the worker. That is an estimated 10 to 20 ms per shard.
+- Statements read history from a cold page cache, one page after another.
+- A returning node does not report whether its tables are loaded. Until they are, its reads take the path through the disk.
