@@ -71,6 +71,26 @@ TEST_F(ArbiterVotes, ReportsALossUntilItsIncarnationIsAdmitted) {
             DataLoss::kNone);
 }
 
+TEST(UnknownArbiter, GetsNoMessageAndReturnsItsSlot) {
+  constexpr NodeId kLaterNode = 900;
+  VoterList voters = kListedVoters;
+  voters[2].node = kLaterNode;
+  std::vector<Epoch> epochs = make_default_epochs();
+  epochs.push_back(make_epoch(6, 2, {.previous_term = 2, .membership = make_membership(voters, voters)}));
+  TestReplica node({.epochs = epochs});
+  node.become_leader();
+  node.replica.on_heartbeat();
+  EXPECT_TRUE(node.worker.take_messages<BoundRequest>().empty());
+
+  node.sync_log();
+  node.receive_message(
+      1, FollowerStatus{.term = 3, .match_index = 7, .synced_index = 7, .identity = make_identity(101)});
+  node.receive_message(2, FollowerStatus{.term = 3, .identity = make_identity(102)});
+  node.replica.on_heartbeat();
+  node.sync_log();
+  EXPECT_EQ(node.replica.get_log().get_memberships().get_latest().voters, kListedVoters);
+}
+
 // Frankfurt is down, and Tokyo holds its slot in the shard of Virginia and Oregon.
 class Arbiter : public Scenario {
  protected:

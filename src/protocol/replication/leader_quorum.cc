@@ -75,7 +75,9 @@ bool LeaderQuorum::report_moved_slot(const Membership& next) const {
       std::ranges::mismatch(get_membership().voters, next.voters, {}, &Voter::node, &Voter::node);
   if (new_voter == next.voters.end()) return false;
   const auto& nodes = context_.topology.nodes;
-  replica_.report_event(fmt::format("moves a vote from {} to {}{}", nodes[old_voter->node].name,
+  const std::string old_name =
+      old_voter->node < nodes.size() ? nodes[old_voter->node].name : fmt::format("node {}", old_voter->node);
+  replica_.report_event(fmt::format("moves a vote from {} to {}{}", old_name,
                                     next.has_copy(new_voter->node) ? "" : "the arbiter ",
                                     nodes[new_voter->node].name));
   return true;

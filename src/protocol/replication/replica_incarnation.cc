@@ -62,7 +62,9 @@ void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
 }
 
 bool ReplicaIncarnation::is_waived(NodeId node) const {
-  return std::ranges::count(context_.start.waiver.sites, context_.topology.nodes[node].site) > 0;
+  // An arbiter may have joined in a later topology than this node has.
+  return node < context_.topology.nodes.size() &&
+         std::ranges::count(context_.start.waiver.sites, context_.topology.nodes[node].site) > 0;
 }
 
 bool ReplicaIncarnation::is_waiver_needed() const {

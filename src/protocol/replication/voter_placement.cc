@@ -8,6 +8,11 @@ namespace {
 // The best candidate may be reachable and still not answer, as when its disk is stalled.
 constexpr size_t kMaxCandidateCount = 3;
 
+// A membership can name an arbiter that has joined in a later topology than this node has.
+bool is_reachable(const ReplicationContext& context, NodeId node) {
+  return context.topology.has_node(node) && context.cluster_view.is_reachable(node);
+}
+
 }  // namespace
 
 Time VoterPlacement::get_last_contact(NodeId node) const {
@@ -17,12 +22,12 @@ Time VoterPlacement::get_last_contact(NodeId node) const {
 }
 
 bool VoterPlacement::has_recent_contact(NodeId node) const {
-  return context_.cluster_view.is_reachable(node) &&
+  return is_reachable(context_, node) &&
          get_last_contact(node) > context_.clock.now - context_.options.election_timeout;
 }
 
 bool VoterPlacement::is_absent(NodeId node) const {
-  return !context_.cluster_view.is_reachable(node) &&
+  return !is_reachable(context_, node) &&
          std::max(term_start_, get_last_contact(node)) <= context_.clock.now - context_.options.arbiter_delay;
 }
 
@@ -51,6 +56,8 @@ std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership
 std::vector<NodeId> VoterPlacement::update_placement(const Membership& membership) {
   replacement_.reset();
   std::vector<NodeId> nodes = membership.list_arbiters();
+  const bool has_arbiter = !nodes.empty();
+  std::erase_if(nodes, [&](NodeId node) { return !context_.topology.has_node(node); });
   std::optional<VoterSlot> vacant_slot;
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
     const NodeId copy = membership.copies[slot];
@@ -59,8 +66,9 @@ std::vector<NodeId> VoterPlacement::update_placement(const Membership& membershi
       replacement_ = {slot, copy};
       return nodes;
     }
-    const bool is_leaving = voter != copy && !context_.topology.nodes[voter].is_active();
-    if ((is_absent(voter) || is_leaving) && (voter != copy || nodes.empty())) vacant_slot = slot;
+    const bool is_leaving =
+        voter != copy && context_.topology.has_node(voter) && !context_.topology.nodes[voter].is_active();
+    if ((is_absent(voter) || is_leaving) && (voter != copy || !has_arbiter)) vacant_slot = slot;
   }
   // A change that the two other copies cannot complete would only add the arbiter to every quorum.
   if (!vacant_slot ||
