@@ -23,6 +23,8 @@ A rebooted node is a new [incarnation](votes-belong-to-incarnations.md), which t
 - **A slot moves only while both other copies answer,** and only to a node that has answered. A joint membership that cannot be completed would add the arbiter to every quorum.
 - **An arbiter may be at the absent copy's own site,** so three sites with several nodes each survive a reboot beside a failed node.
 - **A start no longer waits its second for a node that a running majority has no link to.** That second was a third of the outage after a reboot.
+- **An arbiter that is being removed returns the slot to the absent copy.** It used to keep it unless another arbiter was available. An independent tester (a model) removed the only one, and after a reboot the shards
+  stayed down even when all three copies ran. `remove-node` still does not wait for that change, so a reboot in the same second, or just before, can cause the same.
 
 ## Tests
 

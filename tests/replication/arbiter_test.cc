@@ -91,6 +91,28 @@ TEST(UnknownArbiter, GetsNoMessageAndReturnsItsSlot) {
   EXPECT_EQ(node.replica.get_log().get_memberships().get_latest().voters, kListedVoters);
 }
 
+TEST(RemovedArbiter, ReturnsItsSlotToTheAbsentCopy) {
+  // Node 3 is the arbiter instead of node 2.
+  VoterList voters = kListedVoters;
+  voters[2].node = 3;
+  Membership membership = make_membership(voters, voters);
+  membership.displaced_voter = kListedVoters[2];
+  std::vector<Epoch> epochs = make_default_epochs();
+  epochs.push_back(make_epoch(6, 2, {.previous_term = 2, .membership = membership}));
+  TestReplica node({.epochs = epochs});
+  Topology topology = node.worker.topology;
+  topology.nodes.push_back({"arbiter", 2, NodeMembership::kRemoved});
+  node.worker.services.set_topology(topology);
+  node.become_leader();
+
+  node.sync_log();
+  node.receive_message(
+      1, FollowerStatus{.term = 3, .match_index = 7, .synced_index = 7, .identity = make_identity(101)});
+  node.replica.on_heartbeat();
+  node.sync_log();
+  EXPECT_EQ(node.replica.get_log().get_memberships().get_latest().voters, kListedVoters);
+}
+
 // Frankfurt is down, and Tokyo holds its slot in the shard of Virginia and Oregon.
 class Arbiter : public Scenario {
  protected:

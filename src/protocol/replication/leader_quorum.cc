@@ -63,6 +63,7 @@ std::optional<Membership> LeaderQuorum::plan_change() const {
   VoterList desired_voters = get_membership().voters;
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
     const NodeId node = placement_.get_desired_node(slot, desired_voters[slot]);
+    if (node != desired_voters[slot].node) desired_voters[slot] = get_membership().displaced_voter;
     for (const VoterProgress& entry : progress_) {
       if (entry.reply.node == node) desired_voters[slot] = {node, entry.reply.identity.incarnation};
     }

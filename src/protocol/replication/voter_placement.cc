@@ -62,13 +62,14 @@ std::vector<NodeId> VoterPlacement::update_placement(const Membership& membershi
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
     const NodeId copy = membership.copies[slot];
     const NodeId voter = membership.voters[slot].node;
-    if (voter != copy && has_recent_contact(copy)) {
+    // A removed arbiter never returns, whereas the copy may. Another arbiter can follow.
+    const bool is_leaving = voter < context_.topology.nodes.size() &&
+                            context_.topology.nodes[voter].membership > NodeMembership::kActive;
+    if (voter != copy && (has_recent_contact(copy) || is_leaving)) {
       replacement_ = {slot, copy};
       return nodes;
     }
-    const bool is_leaving =
-        voter != copy && context_.topology.has_node(voter) && !context_.topology.nodes[voter].is_active();
-    if ((is_absent(voter) || is_leaving) && (voter != copy || !has_arbiter)) vacant_slot = slot;
+    if (is_absent(voter) && (voter != copy || !has_arbiter)) vacant_slot = slot;
   }
   // A change that the two other copies cannot complete would only add the arbiter to every quorum.
   if (!vacant_slot ||
