@@ -27,6 +27,15 @@ together one second after the restart, also to a node that crashed every 20 s.
 - **Probation counts only failures of a node that led a shard.** That excludes planned stops without a new message. A crash during the probation restarts it, but does not double it.
 - **The link timeout of 700 ms stays.** It needs replies, so it also detects links that work in one direction, and it starts the relays.
 
+## Measurements
+
+Only single runs on a machine with a load average above 100 exist, with 100,000 accounts and one worker per node. There the adaptive timeout is probably above 250 ms. The figures at 250,000 a second have yet to be measured.
+
+| Fault | Rate | Result |
+|---|---|---|
+| `node-crash` | 6,000/s | Confirming again after 646 ms; none abandoned; the slowest request 1.3 s above its floor; 13 elections. After the restart, the worst 250 ms had a p99 excess of 186 ms. |
+| `reboot-beside-outage`, with 6 s between the two failures | 3,000/s | None abandoned. Confirming again 3.5 s after the rebooted node's start, which then still waited a second for the absent one. |
+
 ## Cost
 
 An idle node sends up to 50 instead of 20 frames a second to each node that shares a shard with it. A pause of a whole node costs an election from about 230 ms on, instead of 350 to 450 ms, unless shorter pauses have preceded it.
