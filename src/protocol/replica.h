@@ -18,9 +18,11 @@ namespace tideline {
 
 class Replica {
  public:
-  Replica(WorkerServices& services, ReplicaDisk disk)
+  // `start` is that of the process, unless the replica replaces another one of the same process.
+  Replica(WorkerServices& services, const NodeStart& start, ReplicaDisk disk)
       : services_(services),
-        state_(services.replication, std::move(disk)),
+        context_(services.replication.copy_with_start(start)),
+        state_(context_, std::move(disk)),
         follower_(state_),
         tail_transfer_(state_, follower_),
         successor_election_(state_, follower_),
@@ -47,6 +49,11 @@ class Replica {
   void on_log_synced(LogSequence sequence) { state_.log.on_log_synced(sequence); }
   void on_log_read(const LogRead& read);
   void on_heartbeat();
+  // Ends the replica's term as the leader, if it has one, and passes on the work that waits for it.
+  void stop_leading() {
+    state_.election.step_down();
+    synchronize_role();
+  }
   // Returns true if the store had events. Adds the size of the completed reads to `read_byte_count`.
   bool poll_store(size_t& read_byte_count);
   // Runs elections, applies epochs, and seals and sends new ones.
@@ -125,6 +132,7 @@ class Replica {
   void evict_epochs();
 
   WorkerServices& services_;
+  const ReplicationContext context_;
   ReplicaState state_;
   Follower follower_;
   TailTransfer tail_transfer_;

@@ -26,6 +26,10 @@ void SubmitQueue::receive_submit(ShardId origin, const Submit& submit, std::stri
 }
 
 Cause SubmitQueue::try_start_submit(ShardId origin, const Submit& submit, std::string_view fields) {
+  if (replicas_by_shard_[origin] == nullptr) {
+    context_.router.forward_message({get_message_type<Submit>(), origin}, fields);
+    return Cause::kNone;
+  }
   Replica& replica = *replicas_by_shard_[origin];
   // If the replica has stopped leading, it forwards the message.
   if (Leader* leader = replica.get_leader()) {

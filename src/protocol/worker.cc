@@ -1,5 +1,7 @@
 #include "protocol/worker.h"
 
+#include <set>
+
 #include "protocol/commit/piece_throttle.h"
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
@@ -31,14 +33,28 @@ class Worker::State {
         submit_queue_(services.commit, replicas_by_shard_),
         next_heartbeat_(now) {
     services.reporter.set_local_gateway(gateway);
-    for (ReplicaDisk& disk : disks) {
-      const ShardId id = disk.shard;
-      VersionedReader& reader = disk.store->get_versioned_reader();
-      replicas_by_shard_[id] =
-          replicas.emplace_back(std::make_unique<Replica>(services, std::move(disk))).get();
-      read_server.add_replica(id, replicas.back()->get_applied_state(), replicas.back()->get_age_tracker(),
-                              reader, replicas.back()->is_history_known());
-    }
+    for (ReplicaDisk& disk : disks) add_replica(std::move(disk), config.start);
+  }
+
+  void add_replica(ReplicaDisk disk, const NodeStart& start) {
+    const ShardId shard = disk.shard;
+    VersionedReader& reader = disk.store->get_versioned_reader();
+    Replica& replica = *replicas.emplace_back(std::make_unique<Replica>(services, start, std::move(disk)));
+    replicas_by_shard_[shard] = &replica;
+    read_server.add_replica(shard, replica.get_applied_state(), replica.get_age_tracker(), reader,
+                            replica.is_history_known());
+    removed_shards.erase(shard);
+  }
+
+  void remove_replica(ShardId shard) {
+    Replica* replica = replicas_by_shard_[shard];
+    replica->stop_leading();
+    submit_log_batch();
+    read_server.remove_replica(shard);
+    restart_readiness.update_replica({.shard = shard, .is_recovering = true});
+    replicas_by_shard_[shard] = nullptr;
+    std::erase_if(replicas, [&](const auto& entry) { return entry.get() == replica; });
+    removed_shards.insert(shard);
   }
 
   void receive_packet(NodeId sender, std::string_view packet) {
@@ -69,7 +85,7 @@ class Worker::State {
   size_t get_pending_send_count() const {
     return gateway.get_pending_count() + snapshot_gateway.get_pending_count();
   }
-  Replica& get_replica(ShardId shard) { return *replicas_by_shard_[shard]; }
+  Replica* find_replica(ShardId shard) { return replicas_by_shard_[shard]; }
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
@@ -107,6 +123,8 @@ class Worker::State {
   ClusterClock cluster_clock;
   Gateway gateway;
   std::vector<std::unique_ptr<Replica>> replicas;
+  // Between remove_replica and add_replica.
+  std::set<ShardId> removed_shards;
   ReadServer read_server;
   SnapshotGateway snapshot_gateway;
   RestartReadiness restart_readiness;
@@ -156,6 +174,14 @@ class Worker::State {
           converted_fields = encode(message);
           fields = converted_fields;
           if (!decode(fields, message)) return false;
+        }
+      }
+      if constexpr (Message::kSchema.route == Route::kLeader || Message::kSchema.route == Route::kReplica) {
+        if (!std::is_same_v<Message, WatermarkQuery> && removed_shards.contains(envelope.target))
+            [[unlikely]] {
+          if (Message::kSchema.route == Route::kLeader)
+            services.router.forward_message({envelope.type, envelope.target}, fields);
+          return true;
         }
       }
       if constexpr (
@@ -353,7 +379,9 @@ class Worker::State {
     const LogSequence sequence = log_.get_synced_sequence();
     for (const auto& replica : replicas) replica->on_log_synced(sequence);
     arbiters_.on_log_synced(sequence);
-    for (const LogRead& read : log_.take_completed_reads()) replicas_by_shard_[read.shard]->on_log_read(read);
+    for (const LogRead& read : log_.take_completed_reads()) {
+      if (Replica* replica = replicas_by_shard_[read.shard]) replica->on_log_read(read);
+    }
   }
 
   void send_heartbeats() {
@@ -516,7 +544,15 @@ void Worker::request_retention(const RetentionSettings& settings) {
     state_->services.router.send_to_leader(shard, RetentionUpdate{settings});
 }
 
-Replica& Worker::get_replica(ShardId shard) { return state_->get_replica(shard); }
+Replica* Worker::find_replica(ShardId shard) { return state_->find_replica(shard); }
+
+void Worker::remove_replica(ShardId shard) { state_->remove_replica(shard); }
+
+void Worker::add_replica(ReplicaDisk disk) {
+  // A reply to the previous replica must not count for this one, and a waiver applies only to the start.
+  const NodeStart start{state_->services.random() | 1, state_->services.replication.start.incarnations};
+  state_->add_replica(std::move(disk), start);
+}
 
 void Worker::begin_shutdown() { state_->services.is_stopping = true; }
 
@@ -536,6 +572,10 @@ WorkerStatus Worker::get_status() const {
     status.replicas.push_back(replica->get_status());
     status.lagging_replica_count += state_->restart_readiness.has_caught_up(replica->get_shard()) ? 0 : 1;
     status.needed_replica_count += state_->restart_readiness.is_needed(replica->get_shard()) ? 1 : 0;
+  }
+  for (const ShardId shard : state_->removed_shards) {
+    status.replicas.push_back({.shard = shard, .is_recovering = true});
+    ++status.lagging_replica_count;
   }
   for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
     const ClusterView::Leader& leader = services.cluster_view.get_leader(shard);

@@ -73,8 +73,14 @@ class Worker {
   // True when the worker has handed over every shard that it can, and has answered every send.
   bool is_drained() const;
   WorkerStatus get_status() const;
-  // For export_epochs. The worker must own a replica of `shard`.
-  Replica& get_replica(ShardId shard);
+  // For export_epochs. Returns null unless the worker has a replica of `shard`.
+  Replica* find_replica(ShardId shard);
+
+  // Destroys the replica of `shard` as a crash would, but submits its log records first. The worker no longer
+  // uses its store, and reports the replica as recovering.
+  void remove_replica(ShardId shard);
+  // Follows remove_replica, once the log has synced those records. Peers take the replica for a new process.
+  void add_replica(ReplicaDisk disk);
 
  private:
   class State;

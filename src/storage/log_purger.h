@@ -5,7 +5,7 @@
 #include <map>
 
 #include "storage/log/node_log.h"
-#include "storage/store/disk_shard_store.h"
+#include "storage/store_set.h"
 
 namespace tideline {
 
@@ -17,7 +17,7 @@ class LogPurger {
   explicit LogPurger(Clock::duration grace_period) : grace_period_(grace_period) {}
 
   // One thread calls it periodically. It does not block.
-  void advance_purge(NodeLog& log, std::map<ShardId, DiskShardStore>& stores, Clock::time_point now);
+  void advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_point now);
 
  private:
   using Scopes = std::map<ShardId, PurgeScope>;

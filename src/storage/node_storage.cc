@@ -13,7 +13,7 @@
 #include "storage/removal_detector.h"
 #include "storage/replica_exporter.h"
 #include "storage/scrubber.h"
-#include "storage/store/disk_shard_store.h"
+#include "storage/store_set.h"
 
 namespace tideline {
 namespace {
@@ -35,7 +35,10 @@ class DiskNodeStorage final : public NodeStorage {
                  MemoryBudget(config.options.memory_budget_bytes,
                               std::min(config.location.topology->count_replicas(config.location.node),
                                        config.options.max_buffered_replica_count))),
-        record_pool_({.thread_name = "node-record"}, stop_signal_) {
+        stores_(context_,
+                [this](ShardId shard, const StorageError& error) { handle_store_failure(shard, error); }),
+        record_pool_({.thread_name = "node-record"}, stop_signal_),
+        rebuild_pool_({.thread_name = "store-rebuild"}, stop_signal_) {
     directory_.check_contents();
     FileOwner& owner = context_.file_owner = directory_.get_owner();
     owner.start_id = generate_unique_id();
@@ -58,6 +61,7 @@ class DiskNodeStorage final : public NodeStorage {
     log_->stop_threads();
     record_pool_.stop_threads();
     stop_signal_.request_stop();
+    rebuild_pool_.stop_threads();
     scrubber_.reset();
     context_.stop_threads();
   }
@@ -74,12 +78,28 @@ class DiskNodeStorage final : public NodeStorage {
 
   std::vector<StoredReplica> take_replicas(uint16_t worker_index) override {
     std::vector<StoredReplica> replicas;
-    for (auto& [shard, store] : stores_) {
-      if (shard_workers_[shard] != worker_index) continue;
-      replicas.push_back(
-          {shard, &store, *store.get_durable_version()->checkpoint, log_->take_recovered_log(shard)});
+    for (const ShardId shard : directory_.get_shards()) {
+      if (shard_workers_[shard] == worker_index)
+        replicas.push_back(describe_replica(shard, log_->take_recovered_log(shard)));
     }
     return replicas;
+  }
+
+  void rebuild_store(ShardId shard, const StorageError& damage,
+                     std::function<void(StoredReplica)> on_ready) override {
+    const uint64_t record_count = worker_logs_[shard_workers_[shard]].get_record_count(shard);
+    rebuild_pool_.post_task([this, shard, damage, record_count, on_ready = std::move(on_ready)] {
+      // From here on, a start would do the same.
+      directory_.report_damage(damage);
+      stores_.close_store(shard);
+      replica_exporter_.release_shard(shard);
+      const std::optional<VoteState> vote_state = discard_epochs(shard, record_count);
+      if (!vote_state) return stop_signal_.report_error(damage);
+      discard_store(shard, "it is damaged");
+      directory_.clear_reported_damage();
+      ++rebuild_count_;
+      on_ready(describe_replica(shard, {*vote_state}));
+    });
   }
 
   void save_record(std::string record, std::function<void()> on_saved) override {
@@ -102,7 +122,13 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
   uint64_t get_largest_store_bytes() const override { return list_largest_store_sizes(1).front(); }
-  bool is_writing_tables() const override { return context_.counters.unfinished_table_job_count > 0; }
+  bool is_writing_tables() const override {
+    size_t job_count = 0;
+    stores_.visit_stores([&](DiskShardStore& /*store*/, const StoreContext& context) {
+      job_count += context.unfinished_table_job_count;
+    });
+    return job_count > 0;
+  }
 
   uint64_t get_working_disk_bytes() const override {
     // Each thread may rewrite a whole store before it removes the inputs.
@@ -140,6 +166,7 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_scans_total", "Completed scans.", store.scan_count);
     add("store_snapshot_sent_bytes_total", "Snapshot bytes served.", store.snapshot_sent_bytes);
     add("store_snapshots_installed_total", "Installed snapshots.", store.snapshot_install_count);
+    add("store_rebuilds_total", "Damaged stores that were discarded without a restart.", rebuild_count_);
     add("store_table_bytes", "Size of the tables on disk.", store.table_bytes);
     add("store_write_buffer_bytes", "Memory of the write buffers.", scheduler_.get_memory_bytes());
     add("store_retained_version_bytes", "Memory kept only for reads at earlier clocks.",
@@ -159,6 +186,36 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
+  StoredReplica describe_replica(ShardId shard, RecoveredLog log) const {
+    DiskShardStore& store = stores_.get_store(shard);
+    return {shard, &store, *store.get_durable_version()->checkpoint, std::move(log)};
+  }
+
+  void handle_store_failure(ShardId shard, const StorageError& error) {
+    if (!config_.on_damaged_store ||
+        error.get_corrupt_path().parent_path() != directory_.get_store_directory(shard))
+      return stop_signal_.report_error(error);
+    spdlog::error("{}", error.what());
+    config_.on_damaged_store(shard, error);
+  }
+
+  // Durably drops the epochs of `shard`, whose worker has appended `record_count` records, and raises its
+  // bound to their end. Returns none, and changes nothing, if that end is unknown.
+  std::optional<VoteState> discard_epochs(ShardId shard, uint64_t record_count) {
+    uint64_t& own_record_count = own_record_counts_[shard];
+    log_->wait_until_synced(shard, record_count + own_record_count);
+    const std::optional<VoteState> vote_state = log_->find_vote_state_after_discard(shard);
+    if (!vote_state) return std::nullopt;
+    LogBatch batch{
+        .records = {{.kind = LogRecordKind::kDiscardEpochs, .shard = shard},
+                    {.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = *vote_state}}};
+    for (const LogRecord& record : batch.records) batch.encoded_size += get_encoded_size(record);
+    own_record_count += batch.records.size();
+    log_->submit_batch(std::move(batch));
+    log_->wait_until_synced(shard, record_count + own_record_count);
+    return vote_state;
+  }
+
   // It must precede the opening of the log, which changes the local witness.
   void take_waiver() {
     const Waiver waiver = directory_.take_waiver();
@@ -226,7 +283,7 @@ class DiskNodeStorage final : public NodeStorage {
         damage.shards.insert(shard);
         continue;
       }
-      const std::shared_ptr<const Version> version = stores_.at(shard).get_durable_version();
+      const std::shared_ptr<const Version> version = stores_.get_store(shard).get_durable_version();
       if (version->checkpoint->index > 0) directory_.expect_checkpoint(shard);
       log = {.checkpoint_index = version->checkpoint->index, .snapshot_index = version->snapshot_index};
     }
@@ -243,7 +300,7 @@ class DiskNodeStorage final : public NodeStorage {
     uint64_t reserved_bytes = config_.options.log_retention_bytes;
     for (const ShardId shard : directory_.get_shards()) {
       if (!log_->has_lost_all_epochs(shard)) continue;
-      const uint64_t store_bytes = stores_.at(shard).get_durable_version()->get_table_bytes();
+      const uint64_t store_bytes = stores_.get_store(shard).get_durable_version()->get_table_bytes();
       if (store_bytes == 0) continue;
       const Path path = directory_.get_store_directory(shard);
       if (reserved_bytes + store_bytes <= context_.file_system.get_available_bytes(path)) {
@@ -258,15 +315,15 @@ class DiskNodeStorage final : public NodeStorage {
   void discard_store(ShardId shard, std::string_view reason) {
     spdlog::error("shard {} has to recover: discarding the store in {}, because {}", shard,
                   directory_.get_store_directory(shard).string(), reason);
-    stores_.erase(shard);
+    stores_.close_store(shard);
     directory_.discard_store(shard);
     log_->set_checkpoint(shard, 0, 0);
     open_store(shard);
   }
 
   void open_store(ShardId shard) {
-    stores_.try_emplace(shard, context_, directory_.get_store_directory(shard),
-                        shard + 3 * config_.location.node, make_store_hooks(shard));
+    stores_.open_store(shard, directory_.get_store_directory(shard), shard + 3 * config_.location.node,
+                       make_store_hooks(shard));
   }
 
   // Returns false if the store is damaged.
@@ -286,8 +343,9 @@ class DiskNodeStorage final : public NodeStorage {
     return {
         .wake_worker = [this, worker_index] { wake_worker(worker_index); },
         .is_log_backlogged = [this] { return log_->is_backlogged(); },
-        .make_log_barrier = [this, shard, worker_index]() -> std::function<void()> {
-          const uint64_t record_count = worker_logs_[worker_index].get_record_count(shard);
+        .make_log_barrier = [this, shard, worker_index,
+                             own_record_count = own_record_counts_[shard]]() -> std::function<void()> {
+          const uint64_t record_count = worker_logs_[worker_index].get_record_count(shard) + own_record_count;
           return [this, shard, record_count] { log_->wait_until_synced(shard, record_count); };
         },
         .on_durable_version =
@@ -318,8 +376,12 @@ class DiskNodeStorage final : public NodeStorage {
             [this] { return get_available_log_bytes() >= 2 * context_.get_log_margin_bytes(); },
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
-        .request_checkpoint = [this](ShardId shard,
-                                     EpochIndex index) { stores_.at(shard).request_checkpoint(index); },
+        .request_checkpoint =
+            [this](ShardId shard, EpochIndex index) {
+              stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+                store.request_checkpoint(index);
+              });
+            },
     };
     log_ = std::make_unique<NodeLog>(std::move(config), std::move(shard_logs), context_.file_system,
                                      stop_signal_);
@@ -331,8 +393,9 @@ class DiskNodeStorage final : public NodeStorage {
   // Returns `count` sizes in descending order, padded with zeros.
   std::vector<uint64_t> list_largest_store_sizes(size_t count) const {
     std::vector<uint64_t> store_sizes;
-    for (const auto& [shard, store] : stores_)
+    stores_.visit_stores([&](DiskShardStore& store, const StoreContext& /*context*/) {
       store_sizes.push_back(store.get_durable_version()->get_table_bytes());
+    });
     std::ranges::sort(store_sizes, std::greater());
     store_sizes.resize(count);
     return store_sizes;
@@ -363,7 +426,8 @@ class DiskNodeStorage final : public NodeStorage {
     LogPurger log_purger(timeout / 2);
     while (sleep_unless_stopped(stop_token, timeout / 4)) {
       log_purger.advance_purge(*log_, stores_, LogPurger::Clock::now());
-      for (auto& [shard, store] : stores_) store.run_maintenance(timeout);
+      stores_.visit_stores(
+          [&](DiskShardStore& store, const StoreContext& /*context*/) { store.run_maintenance(timeout); });
       replica_exporter_.release_checkpoints(timeout);
       log_->start_retirement();
     }
@@ -383,17 +447,27 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
   void check_store_files_exist(ShardId shard) const {
-    // A table's file stays as long as a Version refers to it.
-    const std::shared_ptr<const Version> version = stores_.at(shard).get_durable_version();
-    if (version->checkpoint->index > 0) check_path_exists(directory_.get_store_directory(shard) / "manifest");
-    version->visit_tables([](const auto& table) { check_path_exists(table->get_path()); });
+    stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+      // A table's file stays as long as a Version refers to it.
+      const std::shared_ptr<const Version> version = store.get_durable_version();
+      if (version->checkpoint->index > 0)
+        check_path_exists(directory_.get_store_directory(shard) / "manifest");
+      version->visit_tables([](const auto& table) { check_path_exists(table->get_path()); });
+    });
   }
 
   void start_scrubber() {
     std::vector<Scrubber::Task> tasks = {[this](auto /*on_read*/) { directory_.verify_files(); },
                                          [this](auto on_read) { log_->verify_segments(on_read); }};
-    for (const auto& entry : stores_) {
-      tasks.emplace_back([&store = entry.second](auto on_read) { store.verify_files(on_read); });
+    for (const ShardId shard : directory_.get_shards()) {
+      tasks.emplace_back([this, shard](auto on_read) {
+        stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& context) {
+          store.verify_files([&](size_t byte_count) {
+            context.stop_signal.throw_if_stopped();
+            on_read(byte_count);
+          });
+        });
+      });
     }
     scrubber_ = std::make_unique<Scrubber>(std::move(tasks), config_.options.scrub_interval,
                                            config_.options.scrub_bytes_per_second, stop_signal_);
@@ -419,12 +493,16 @@ class DiskNodeStorage final : public NodeStorage {
   StopSignal stop_signal_;
   StoreContext context_;
   CheckpointScheduler& scheduler_ = context_.checkpoint_scheduler;
-  std::map<ShardId, DiskShardStore> stores_;
+  StoreSet stores_;
+  // By shard: the log records that rebuilds have appended. After the start, only rebuild_pool_ uses it.
+  std::map<ShardId, uint64_t> own_record_counts_;
+  std::atomic<uint64_t> rebuild_count_ = 0;
   std::unique_ptr<NodeLog> log_;
   std::deque<WorkerLog> worker_logs_;
   LogSequence recovered_sequence_ = 0;
   SiteWaiver waiver_;
   ThreadPool record_pool_;
+  ThreadPool rebuild_pool_;
   std::unique_ptr<RemovalDetector> removal_detector_;
   std::unique_ptr<Scrubber> scrubber_;
   ReplicaExporter replica_exporter_{context_, stores_, log_};

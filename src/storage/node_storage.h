@@ -16,6 +16,7 @@
 #include "model/topology.h"
 #include "ports/log.h"
 #include "ports/shard_store.h"
+#include "storage/io/storage_error.h"
 
 namespace tideline {
 
@@ -66,6 +67,9 @@ struct StorageConfig {
   FileSystem* file_system = nullptr;
   // Names the node's LocalWitness. If it is empty, every start has a new incarnation.
   std::string local_witness_name;
+  // Called, from any thread, when a file of one store is corrupt. That store then completes no more work, and
+  // the host must call rebuild_store. If it is empty, on_failure is called instead. It must not block.
+  std::function<void(ShardId shard, const StorageError& damage)> on_damaged_store;
 };
 
 // The recovered state of one replica.
@@ -111,6 +115,11 @@ class NodeStorage {
   // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
   virtual Log& get_log(uint16_t worker_index) = 0;
+  // Discards the store and the epochs of `shard` as a start would, and passes the empty replica to `on_ready`
+  // from a storage thread. The shard's worker calls it, once it has submitted its batch and no longer uses
+  // the store. If the replica cannot continue in this incarnation, `damage` goes to on_failure.
+  virtual void rebuild_store(ShardId shard, const StorageError& damage,
+                             std::function<void(StoredReplica)> on_ready) = 0;
 
   // Starts to replace the node record atomically and durably, then calls `on_saved` from a storage thread.
   virtual void save_record(std::string record, std::function<void()> on_saved) = 0;

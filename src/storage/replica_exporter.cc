@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "storage/log/node_log.h"
-#include "storage/store/disk_shard_store.h"
+#include "storage/store_set.h"
 
 namespace tideline {
 namespace {
@@ -23,7 +23,16 @@ std::future<LogRead> ReplicaExporter::start_log_read(ShardId shard, EpochIndex f
 }
 
 absl::StatusOr<std::string> ReplicaExporter::open_checkpoint(ShardId shard, EpochIndex min_index) {
-  DiskShardStore& store = stores_.at(shard);
+  absl::StatusOr<std::string> manifest =
+      absl::UnavailableError(fmt::format("the store of shard {} is being rebuilt", shard));
+  stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+    manifest = pin_checkpoint(shard, store, min_index);
+  });
+  return manifest;
+}
+
+absl::StatusOr<std::string> ReplicaExporter::pin_checkpoint(ShardId shard, DiskShardStore& store,
+                                                            EpochIndex min_index) {
   min_index = std::max<EpochIndex>(min_index, 1);
   if (store.get_durable_version()->checkpoint->index < min_index) {
     store.request_checkpoint(min_index);
@@ -68,6 +77,11 @@ absl::StatusOr<std::string> ReplicaExporter::read_table(ShardId shard, uint64_t 
   } catch (const StorageError& error) {
     return error.get_status();
   }
+}
+
+void ReplicaExporter::release_shard(ShardId shard) {
+  const std::lock_guard lock(mutex_);
+  pins_.erase(shard);
 }
 
 void ReplicaExporter::release_checkpoints(std::chrono::milliseconds timeout) {

@@ -15,6 +15,7 @@ namespace tideline {
 
 class DiskShardStore;
 class NodeLog;
+class StoreSet;
 class Table;
 struct StoreContext;
 
@@ -22,8 +23,7 @@ struct StoreContext;
 // disk.
 class ReplicaExporter {
  public:
-  ReplicaExporter(StoreContext& context, std::map<ShardId, DiskShardStore>& stores,
-                  const std::unique_ptr<NodeLog>& log)
+  ReplicaExporter(StoreContext& context, const StoreSet& stores, const std::unique_ptr<NodeLog>& log)
       : context_(context), stores_(stores), log_(log) {}
 
   // See Log::start_read.
@@ -35,6 +35,8 @@ class ReplicaExporter {
   absl::StatusOr<std::string> read_table(ShardId shard, uint64_t table_id, uint64_t offset, size_t max_bytes);
   // Releases the checkpoints that have not been read for `timeout`, or all if the disk is short of space.
   void release_checkpoints(std::chrono::milliseconds timeout);
+  // Releases those of a store that has been closed.
+  void release_shard(ShardId shard);
 
  private:
   struct Pin {
@@ -43,10 +45,11 @@ class ReplicaExporter {
     Time last_read_time;
   };
 
+  absl::StatusOr<std::string> pin_checkpoint(ShardId shard, DiskShardStore& store, EpochIndex min_index);
   std::shared_ptr<Table> find_table(ShardId shard, uint64_t table_id);
 
   StoreContext& context_;
-  std::map<ShardId, DiskShardStore>& stores_;
+  const StoreSet& stores_;
   const std::unique_ptr<NodeLog>& log_;
   std::mutex mutex_;
   // Oldest first.

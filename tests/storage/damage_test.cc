@@ -1,5 +1,6 @@
 // What a node keeps after damage to its files, and what it refuses to start or to run without.
 #include <algorithm>
+#include <thread>
 
 #include "storage/test_node.h"
 
@@ -136,6 +137,93 @@ TEST_F(DamageTest, DamageThatAReadFindsCostsOnlyItsShard) {
   EXPECT_EQ(node_.wait_for_failure().code(), absl::StatusCode::kDataLoss);
   node_.close();
   expect_replicas_after_any_interruption({"0+0<10", "8+2", "8+2"});
+}
+
+// The node's host rebuilds a store whose table a read finds damaged.
+class RunningDamageTest : public DamageTest {
+ protected:
+  RunningDamageTest() {
+    node_.config.on_damaged_store = [this](ShardId shard, const StorageError& damage) {
+      const std::lock_guard lock(mutex_);
+      EXPECT_EQ(shard, 0);
+      damage_.emplace(damage);
+    };
+  }
+  ~RunningDamageTest() override { node_.close(); }
+
+  void start_rebuild() {
+    node_.get_store().set_serving(true);
+    node_.get_store().start_read(1, make_key("p", "a"));
+    node_.poll_store();
+    std::optional<StorageError> damage;
+    wait_until([&] {
+      const std::lock_guard lock(mutex_);
+      return (damage = std::exchange(damage_, std::nullopt)).has_value();
+    });
+    is_rebuilt_ = false;
+    node_.storage->rebuild_store(0, damage.value_or(StorageError({}, "")), [this](StoredReplica replica) {
+      node_.replicas[0] = std::move(replica);
+      is_rebuilt_ = true;
+    });
+  }
+
+  std::mutex mutex_;
+  std::optional<StorageError> damage_;
+  std::atomic<bool> is_rebuilt_ = false;
+};
+
+TEST_F(RunningDamageTest, TheStoreStartsEmptyWithABoundAndTheOthersKeepRunning) {
+  flip_byte(get_table(), 500);
+  node_.reopen();
+  for (const EpochIndex last_index : {kLastIndex + 1, kLastIndex + 2}) {
+    // The bound must cover an epoch that is submitted but not synced, and buffered rows must be freed.
+    node_.get_store().write_row(make_key("p", "buffered"), Value::make_bytes(row_));
+    node_.append_epoch(0, last_index, 5, "unsynced");
+    node_.get_log().submit_batch();
+    start_rebuild();
+    wait_until([&] { return is_rebuilt_.load(); });
+    EXPECT_EQ(node_.replicas[0].checkpoint.index, 0U);
+    EXPECT_EQ(node_.replicas[0].log.vote_state.min_log_end, (LogEnd{5, last_index}));
+    EXPECT_EQ(node_.replicas[0].log.vote_state.voted_for, 1);
+    wait_until([&] { return node_.get_statistic("store_write_buffer_bytes") == 0; });
+    EXPECT_FALSE(path_exists(directory_ / "corrupt"));
+
+    node_.get_store(1).write_row(make_key("p", "b"), Value::make_bytes(row_));
+    node_.save_checkpoint(kCheckpointIndex + last_index - kLastIndex, "", 1);
+    append_epochs(0, 1, last_index);
+    node_.get_store().write_row(make_key("p", "a"), Value::make_bytes(row_));
+    node_.save_checkpoint(last_index - 1);
+    if (last_index == kLastIndex + 1) flip_byte(get_table(), 500);
+  }
+  EXPECT_EQ(node_.get_statistic("store_rebuilds_total"), 2);
+  expect_replicas({"11+1<12", "10+0", "8+2"});
+}
+
+TEST_F(RunningDamageTest, ACheckpointOfTheNewStoreWaitsForItsEpochs) {
+  flip_byte(get_table(), 500);
+  node_.reopen();
+  start_rebuild();
+  wait_until([&] { return is_rebuilt_.load(); });
+  // The rebuild's own records must not count for this one, which is not even submitted.
+  node_.append_epoch(0, 1, 5, "first");
+  node_.get_store().write_row(make_key("p", "a"), Value::make_bytes(row_));
+  node_.get_store().start_checkpoint({.index = 1});
+  wait_until([&] { return !list_files(node_.get_store_directory(), ".sst").empty(); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  EXPECT_FALSE(path_exists(node_.get_store_directory() / "manifest"));
+  node_.sync_log();
+  wait_until([&] { return path_exists(node_.get_store_directory() / "manifest"); });
+}
+
+TEST_F(RunningDamageTest, AStartCompletesAnInterruptedRebuild) {
+  flip_byte(get_table(), 500);
+  node_.reopen();
+  node_.file_system.fail_sync("damaged", EIO);
+  start_rebuild();
+  EXPECT_FALSE(node_.wait_for_failure().ok());
+  node_.close();
+  EXPECT_FALSE(is_rebuilt_);
+  expect_replicas({"0+0<10", "8+2", "8+2"});
 }
 
 TEST_F(DamageTest, ARecoveredReplicaStaysRecovered) {

@@ -200,6 +200,34 @@ TEST_F(DiskFaultTest, TornLogTailIsDroppedWithoutRebuild) {
   }
 }
 
+TEST_F(DiskFaultTest, DamagedTableIsRebuiltWithoutARestart) {
+  start_cluster();
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
+  write_bulk_data(kVirginia, "virginia/bulk", 8 * kMinLogRetentionBytes);
+  for (const NodeId node : {kVirginia, kOregon}) {
+    const std::optional<pid_t> pid = cluster_->find_node_pid(node);
+    const auto has_rebuilt = [&] {
+      return read_log(node).find("shard 0 has to recover") != std::string::npos;
+    };
+    // A compaction may replace the damaged tables without reading the damaged bytes.
+    wait_until("the node finds the damage", [&] {
+      if (has_rebuilt()) return true;
+      cluster_->pause_node(node);
+      for (const auto& entry : std::filesystem::directory_iterator(
+               cluster_->get_config().nodes[node].data_directory / "data/shard-0")) {
+        if (entry.path().extension() == ".sst" && entry.file_size() > 0)
+          std::fstream(entry.path(), std::ios::in | std::ios::out) << "damaged bytes";
+      }
+      cluster_->resume_node(node);
+      EXPECT_TRUE(admin_->compare_replicas({0}, kTimeout).at(0).are_equal());
+      return has_rebuilt();
+    });
+    cluster_->wait_until_healthy(kTimeout);
+    EXPECT_EQ(cluster_->find_node_pid(node), pid);
+    EXPECT_EQ(read_balance(node, "virginia/alice"), 100);
+  }
+}
+
 TEST_F(DiskFaultTest, FollowerWithLittleSpaceGetsOnlyNewDataRefused) {
   start_cluster();
   const client::Transaction deposit = make_deposit("virginia/alice", 100);

@@ -16,10 +16,16 @@
 namespace tideline {
 
 struct ReplicationContext {
+  ReplicationContext copy_with_start(const NodeStart& other_start) const {
+    ReplicationContext context = *this;
+    context.start = other_start;
+    return context;
+  }
+
   const Topology& topology;
   const ProtocolOptions& options;
   const NodeId node;
-  const NodeStart start;
+  NodeStart start;
   const ClusterView& cluster_view;
   const PeerHealth& peer_health;
   const DurabilityTracker& tracker;

@@ -24,8 +24,12 @@ class PinTable {
   PinTable(const PinTable&) = delete;
   PinTable& operator=(const PinTable&) = delete;
 
-  // `source` must outlive the table.
+  // `source` must exist until remove_source.
   void add_source(ReplicaSource& source) { sources_.push_back(&source); }
+  void remove_source(const ReplicaSource& source) {
+    std::erase(sources_, &source);
+    for (auto& [clock, lease] : leases_) lease.pins.erase(source.shard);
+  }
   // Extends the lease of `clock`. If there is none, pins the clock on every replica that can still read it.
   // That needs a free entry, unless a gateway has already granted the pin to `holder`.
   void renew_lease(uint64_t clock, Time now, std::optional<Holder> holder = std::nullopt);

@@ -101,6 +101,18 @@ void ReadServer::add_replica(ShardId shard, const LogState& state, const AgeTrac
   pins_.add_source(*shards_[shard]);
 }
 
+void ReadServer::remove_replica(ShardId shard_id) {
+  const std::unique_ptr<Shard> shard = std::move(shards_[shard_id]);
+  std::vector<Read*> refused_reads;
+  for (const auto& [id, read] : reads_) {
+    if (&read->shard == shard.get()) refused_reads.push_back(read.get());
+  }
+  for (Read* read : refused_reads) refuse_read(*read, Cause::kNoReplica);
+  pins_.remove_source(*shard);
+  waiting_shards_.erase(shard_id);
+  std::erase(polled_shards_, shard.get());
+}
+
 ReadServer::Read* ReadServer::find_read(uint64_t id) {
   const auto entry = reads_.find(id);
   return entry == reads_.end() ? nullptr : entry->second.get();

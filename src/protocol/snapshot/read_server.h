@@ -28,9 +28,11 @@ class ReadServer {
   ReadServer(const CommitContext& context, MemoryPool& pool);
   ~ReadServer();
 
-  // `state`, `ages` and `reader` must outlive the server.
+  // `state`, `ages` and `reader` must exist until remove_replica.
   void add_replica(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader,
                    const bool& is_history_known);
+  // Refuses the reads of `shard`, so that their gateways ask another copy.
+  void remove_replica(ShardId shard);
 
   // Returns false if `request` is malformed.
   bool handle_request(ShardId shard, const ReplicaRead& request);

@@ -132,7 +132,9 @@ class ReplicaService final : public v1::Replica::Service {
     auto promise = std::make_shared<std::promise<EpochExport>>();
     std::future<EpochExport> future = promise->get_future();
     runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([=](Worker& worker) {
-      promise->set_value(export_epochs(worker.get_replica(shard), request));
+      Replica* replica = worker.find_replica(shard);
+      promise->set_value(replica != nullptr ? export_epochs(*replica, request)
+                                            : EpochExport{.result = EpochExport::Result::kBehind});
     });
     return future;
   }

@@ -142,6 +142,8 @@ absl::Status NodeRuntime::start_node() {
       .worker_count = static_cast<uint16_t>(workers_.size()),
       .wake_worker = [this](uint16_t worker_index) { worker_pool_.wake_worker(worker_index); },
       .local_witness_name = config_.get_local_witness_name(options_.node),
+      .on_damaged_store = [this](ShardId shard,
+                                 const StorageError& damage) { rebuild_replica(shard, damage); },
   };
   if (absl::Status status = migrate_data_directory(storage_config); !status.ok()) return status;
   auto storage = NodeStorage::open_storage(storage_config);
@@ -200,6 +202,19 @@ absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses(D
 
 void NodeRuntime::wake_frontends() {
   for (AnswerQueue& queue : answer_queues_) queue.push_batch({});
+}
+
+void NodeRuntime::rebuild_replica(ShardId shard, const StorageError& damage) {
+  WorkerDriver& driver = *workers_[shard_workers_[shard]];
+  const auto add_replica = [&driver](const StoredReplica& replica) {
+    driver.post_task([replica](Worker& worker) {
+      worker.add_replica({replica.shard, replica.store, replica.checkpoint, replica.log});
+    });
+  };
+  driver.post_task([this, shard, damage, add_replica](Worker& worker) {
+    worker.remove_replica(shard);
+    storage_->rebuild_store(shard, damage, add_replica);
+  });
 }
 
 // The exchange must know a new node before a worker sends to it.

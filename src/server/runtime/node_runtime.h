@@ -82,6 +82,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
     return topology_cache_.save_cluster_version(version);
   }
   void receive_topology(std::string_view bytes) override { topology_cache_.offer_topology(bytes); }
+  void rebuild_replica(ShardId shard, const StorageError& damage);
   void apply_topology(const std::shared_ptr<const Topology>& topology);
   void start_workers() override;
   // Counts this start in the node record.

@@ -33,6 +33,7 @@ void CheckpointScheduler::close_buffer(Member& member) {
 void CheckpointScheduler::release_memory(size_t bytes) {
   const size_t previous_bytes = memory_bytes_.fetch_sub(bytes);
   if (previous_bytes <= budget_bytes_ || previous_bytes - bytes > budget_bytes_) return;
+  const std::lock_guard lock(mutex_);
   for (const Member& member : members_) member.wake_worker();
 }
 

@@ -9,7 +9,7 @@ namespace tideline {
 
 // Keeps a node's write buffers within their budget. Whenever the open ones exceed a limit together, it asks
 // the largest for a checkpoint. That staggers the checkpoints, and makes each about twice the mean buffer
-// size. Thread-safe, except for add_member.
+// size. Thread-safe.
 class CheckpointScheduler {
  public:
   // One store.
@@ -24,6 +24,7 @@ class CheckpointScheduler {
 
   // The result lives as long as the scheduler.
   Member& add_member(std::function<void()> wake_worker) {
+    const std::lock_guard lock(mutex_);
     members_.emplace_back().wake_worker = std::move(wake_worker);
     return members_.back();
   }

@@ -4,44 +4,110 @@
 
 namespace tideline {
 
-StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget)
-    : file_system(file_system),
+struct StoreContext::SharedState {
+  SharedState(FileSystem& file_system, StopSignal& stop_signal, const MemoryBudget& budget)
+      : space_ledger(file_system),
+        block_pool(budget.row_caches + budget.write_buffers),
+        checkpoint_scheduler(budget.write_buffers),
+        retention(checkpoint_scheduler, budget.write_buffers),
+        completed_reads(budget.completed_reads),
+        read_pool({"store-read", 8, 0, std::chrono::microseconds(250)}, stop_signal),
+        scan_pool({"store-scan", budget.scan_thread_count, 0, std::chrono::milliseconds(2),
+                   std::chrono::milliseconds(1)},
+                  stop_signal),
+        long_scan_pool({"store-scan-long", budget.scan_thread_count / 2, 2}, stop_signal),
+        unlimited_scan_pool({"store-scan-max", budget.scan_thread_count / 2, 5}, stop_signal),
+        flush_pool({"store-flush", 4, 2}, stop_signal),
+        compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
+        purge_pool({"store-purge", 1, 5}, stop_signal),
+        digest_pool({"store-digest", 2, 10}, stop_signal),
+        page_pool({"store-page", kPageThreadCount, 5}, stop_signal),
+        maintenance_pool({"store-maintain", 4, 5}, stop_signal),
+        removal_pool({"store-remove", 1, 5}, stop_signal),
+        retry_pool({"store-retry", 1, 5}, stop_signal) {}
+
+  FileOwner file_owner;
+  StoreCounters counters;
+  std::atomic<uint64_t> disk_reserve_bytes = 0;
+  std::atomic<bool> is_disk_space_low = false;
+  SpaceLedger space_ledger;
+  BlockPool block_pool;
+  CheckpointScheduler checkpoint_scheduler;
+  RetentionBudget retention;
+  CompactionPacer compaction_pacer;
+  CompletedReadLimiter completed_reads;
+  std::mutex sort_memory_mutex;
+  SortMemory sort_memory;
+  ThreadPool read_pool;
+  ThreadPool scan_pool;
+  ThreadPool long_scan_pool;
+  ThreadPool unlimited_scan_pool;
+  ThreadPool flush_pool;
+  ThreadPool compaction_pool;
+  ThreadPool purge_pool;
+  ThreadPool digest_pool;
+  ThreadPool page_pool;
+  ThreadPool maintenance_pool;
+  ThreadPool removal_pool;
+  ThreadPool retry_pool;
+};
+
+StoreContext::StoreContext(std::shared_ptr<SharedState> shared, FileSystem& file_system,
+                           StopSignal& stop_signal, MemoryBudget budget)
+    : shared_(std::move(shared)),
+      file_system(file_system),
+      file_owner(shared_->file_owner),
       stop_signal(stop_signal),
       budget(budget),
       max_open_table_count(sysconf(_SC_OPEN_MAX) / 4),
-      block_pool(budget.row_caches + budget.write_buffers),
-      read_pool({"store-read", 8, 0, std::chrono::microseconds(250)}, stop_signal),
-      scan_pool({"store-scan", budget.scan_thread_count, 0, std::chrono::milliseconds(2),
-                 std::chrono::milliseconds(1)},
-                stop_signal),
-      long_scan_pool({"store-scan-long", budget.scan_thread_count / 2, 2}, stop_signal),
-      unlimited_scan_pool({"store-scan-max", budget.scan_thread_count / 2, 5}, stop_signal),
-      flush_pool({"store-flush", 4, 2}, stop_signal),
-      compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
-      purge_pool({"store-purge", 1, 5}, stop_signal),
-      digest_pool({"store-digest", 2, 10}, stop_signal),
-      page_pool({"store-page", kPageThreadCount, 5}, stop_signal),
-      maintenance_pool({"store-maintain", 4, 5}, stop_signal),
-      removal_pool({"store-remove", 1, 5}, stop_signal),
-      retry_pool({"store-retry", 1, 5}, stop_signal) {}
+      counters(shared_->counters),
+      disk_reserve_bytes(shared_->disk_reserve_bytes),
+      is_disk_space_low(shared_->is_disk_space_low),
+      space_ledger(shared_->space_ledger),
+      block_pool(shared_->block_pool),
+      checkpoint_scheduler(shared_->checkpoint_scheduler),
+      retention(shared_->retention),
+      compaction_pacer(shared_->compaction_pacer),
+      completed_reads(shared_->completed_reads),
+      read_pool(shared_->read_pool, stop_signal),
+      scan_pool(shared_->scan_pool, stop_signal),
+      long_scan_pool(shared_->long_scan_pool, stop_signal),
+      unlimited_scan_pool(shared_->unlimited_scan_pool, stop_signal),
+      flush_pool(shared_->flush_pool, stop_signal),
+      compaction_pool(shared_->compaction_pool, stop_signal),
+      purge_pool(shared_->purge_pool, stop_signal),
+      digest_pool(shared_->digest_pool, stop_signal),
+      page_pool(shared_->page_pool, stop_signal),
+      maintenance_pool(shared_->maintenance_pool, stop_signal),
+      removal_pool(shared_->removal_pool, stop_signal),
+      retry_pool(shared_->retry_pool, stop_signal) {}
+
+StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget)
+    : StoreContext(std::make_shared<SharedState>(file_system, stop_signal, budget), file_system, stop_signal,
+                   budget) {}
+
+StoreContext::StoreContext(const StoreContext& parent, StopSignal& stop_signal)
+    : StoreContext(parent.shared_, parent.file_system, stop_signal, parent.budget) {}
 
 SortMemory StoreContext::take_sort_memory() {
-  const std::lock_guard lock(sort_memory_mutex_);
-  return std::exchange(sort_memory_, {});
+  const std::lock_guard lock(shared_->sort_memory_mutex);
+  return std::exchange(shared_->sort_memory, {});
 }
 
 void StoreContext::recycle_sort_memory(SortMemory memory) {
   const size_t size = memory.get_memory_bytes();
-  const std::lock_guard lock(sort_memory_mutex_);
-  if (size > sort_memory_.get_memory_bytes() && size <= budget.retained_sort_memory)
-    std::swap(sort_memory_, memory);
+  const std::lock_guard lock(shared_->sort_memory_mutex);
+  if (size > shared_->sort_memory.get_memory_bytes() && size <= budget.retained_sort_memory)
+    std::swap(shared_->sort_memory, memory);
 }
 
 void StoreContext::stop_threads() {
   completed_reads.stop_waiting();
+  SharedState& state = *shared_;
   for (ThreadPool* pool :
-       {&read_pool, &scan_pool, &long_scan_pool, &unlimited_scan_pool, &flush_pool, &compaction_pool,
-        &purge_pool, &digest_pool, &page_pool, &maintenance_pool, &removal_pool, &retry_pool})
+       {&state.read_pool, &state.scan_pool, &state.long_scan_pool, &state.unlimited_scan_pool,
+        &state.flush_pool, &state.compaction_pool, &state.purge_pool, &state.digest_pool, &state.page_pool,
+        &state.maintenance_pool, &state.removal_pool, &state.retry_pool})
     pool->stop_threads();
 }
 

@@ -35,7 +35,6 @@ struct StoreCounters {
   std::atomic<uint64_t> snapshot_sent_bytes = 0;
   std::atomic<uint64_t> snapshot_install_count = 0;
   // Current values.
-  std::atomic<size_t> unfinished_table_job_count = 0;
   std::atomic<size_t> table_bytes = 0;
   std::atomic<size_t> open_table_count = 0;
   std::atomic<size_t> open_table_bytes = 0;
@@ -47,16 +46,27 @@ struct StoreCounters {
   std::atomic<size_t> filter_weight = 0;
 };
 
-// What the stores of one node share.
+// Refers to what the stores of one node share. Each store of a running node has its own context, so that its
+// tasks can fail and stop alone.
 struct StoreContext {
+ private:
+  struct SharedState;
+  const std::shared_ptr<SharedState> shared_;
+
+  StoreContext(std::shared_ptr<SharedState> shared, FileSystem& file_system, StopSignal& stop_signal,
+               MemoryBudget budget);
+
+ public:
   static constexpr size_t kCompactionThreadCount = 3;
   static constexpr size_t kPageThreadCount = 2;
   // With less free space, a volume counts as full.
   static constexpr uint64_t kMinFreeBytes = uint64_t{128} << 20;
 
   StoreContext(FileSystem& file_system, StopSignal& stop_signal, MemoryBudget budget);
+  // Shares all with `parent`, but runs its tasks under `stop_signal`. Both must exist until stop_threads.
+  StoreContext(const StoreContext& parent, StopSignal& stop_signal);
 
-  // Waits for the running tasks. The stores may be destroyed afterwards.
+  // Waits for the running tasks of all contexts. The stores may be destroyed afterwards.
   void stop_threads();
   // The memory for the row cache of one serving store.
   size_t get_row_cache_share() const {
@@ -93,47 +103,45 @@ struct StoreContext {
 
   FileSystem& file_system;
   // Set before any store is opened.
-  FileOwner file_owner;
+  FileOwner& file_owner;
   StopSignal& stop_signal;
   const MemoryBudget budget;
   // Tables beyond this count are opened for each read.
   const size_t max_open_table_count;
-  StoreCounters counters;
+  StoreCounters& counters;
+  // The checkpoints and compactions of this context that are queued or running.
+  std::atomic<size_t> unfinished_table_job_count = 0;
   // See NodeStorage::set_disk_reserve.
-  std::atomic<uint64_t> disk_reserve_bytes = 0;
+  std::atomic<uint64_t>& disk_reserve_bytes;
   // See NodeStorage::set_disk_space_low.
-  std::atomic<bool> is_disk_space_low = false;
-  SpaceLedger space_ledger{file_system};
-  BlockPool block_pool;
-  CheckpointScheduler checkpoint_scheduler{budget.write_buffers};
-  RetentionBudget retention{checkpoint_scheduler, budget.write_buffers};
-  CompactionPacer compaction_pacer;
-  CompletedReadLimiter completed_reads{budget.completed_reads};
+  std::atomic<bool>& is_disk_space_low;
+  SpaceLedger& space_ledger;
+  BlockPool& block_pool;
+  CheckpointScheduler& checkpoint_scheduler;
+  RetentionBudget& retention;
+  CompactionPacer& compaction_pacer;
+  CompletedReadLimiter& completed_reads;
 
   // Transactions wait for these. A point read never queues behind a scan. A scan that exceeds the work limit
   // of its pool starts again in the next one, so it never queues behind a much more expensive scan.
-  ThreadPool read_pool;
-  ThreadPool scan_pool;
-  ThreadPool long_scan_pool;
-  ThreadPool unlimited_scan_pool;
+  const PoolHandle read_pool;
+  const PoolHandle scan_pool;
+  const PoolHandle long_scan_pool;
+  const PoolHandle unlimited_scan_pool;
   // Checkpoints and received snapshots.
-  ThreadPool flush_pool;
-  ThreadPool compaction_pool;
+  const PoolHandle flush_pool;
+  const PoolHandle compaction_pool;
   // A purge reads a whole family, so it must not occupy the threads that bound the number of runs.
-  ThreadPool purge_pool;
-  ThreadPool digest_pool;
+  const PoolHandle purge_pool;
+  const PoolHandle digest_pool;
   // Visits of all items at a pinned clock.
-  ThreadPool page_pool;
+  const PoolHandle page_pool;
   // Served snapshots, the loading of filters, and the release of memory.
-  ThreadPool maintenance_pool;
+  const PoolHandle maintenance_pool;
   // Obsolete tables.
-  ThreadPool removal_pool;
+  const PoolHandle removal_pool;
   // Delays the next request of snapshot transfers that wait for disk space.
-  ThreadPool retry_pool;
-
- private:
-  std::mutex sort_memory_mutex_;
-  SortMemory sort_memory_;
+  const PoolHandle retry_pool;
 };
 
 }  // namespace tideline

@@ -37,30 +37,43 @@ template <typename... Arguments>
       "corrupt data: " + fmt::format(format, path.string(), std::forward<Arguments>(arguments)...), path);
 }
 
-// Stops all storage work of a node at the first error, or when the node closes. Thread-safe.
+// Stops all storage work of a node, or of one store, at the first error or when that closes. Thread-safe.
 class StopSignal {
  public:
-  explicit StopSignal(std::function<void(const StorageError&)> on_failure)
-      : on_failure_(std::move(on_failure)) {}
+  // The signal also counts as stopped when `parent` is.
+  explicit StopSignal(std::function<void(const StorageError&)> on_failure, const StopSignal* parent = nullptr)
+      : on_failure_(std::move(on_failure)), parent_(parent) {}
 
   void request_stop() { is_stopped_ = true; }
   // Ends a long task early.
   void throw_if_stopped() const {
-    if (is_stopped_) throw StorageError(absl::StatusCode::kCancelled, "the storage is stopped");
+    if (is_stopped()) throw StorageError(absl::StatusCode::kCancelled, "the storage is stopped");
+  }
+  // Stops, and reports `error` unless it was stopped already.
+  void report_error(const StorageError& error) {
+    if (!is_stopped_.exchange(true)) on_failure_(error);
   }
 
   // Runs `task` unless the storage is stopped, and reports the first error of any task.
   void run_task(const std::function<void()>& task) {
+    ++running_task_count_;
     try {
-      if (!is_stopped_) task();
+      if (!is_stopped()) task();
     } catch (const StorageError& error) {
-      if (!is_stopped_.exchange(true)) on_failure_(error);
+      report_error(error);
     }
+    --running_task_count_;
   }
+  // Once this is false after a stop, no task runs again.
+  bool has_running_tasks() const { return running_task_count_ > 0; }
 
  private:
+  bool is_stopped() const { return is_stopped_ || (parent_ != nullptr && parent_->is_stopped_); }
+
   std::function<void(const StorageError&)> on_failure_;
+  const StopSignal* parent_;
   std::atomic<bool> is_stopped_ = false;
+  std::atomic<size_t> running_task_count_ = 0;
 };
 
 }  // namespace tideline

@@ -59,17 +59,32 @@ class ThreadPool {
   bool is_stopping_ = false;
 };
 
-// Runs tasks one at a time, in FIFO order, on a ThreadPool that stops before the queue is destroyed.
+// Posts tasks to a shared ThreadPool, and runs them under a StopSignal of their own, which must outlive the
+// pool's threads. Thread-safe.
+class PoolHandle {
+ public:
+  PoolHandle(ThreadPool& pool, StopSignal& stop_signal) : pool_(pool), stop_signal_(stop_signal) {}
+
+  void post_task(ThreadPool::Task task) const {
+    pool_.post_task([&stop_signal = stop_signal_, task = std::move(task)] { stop_signal.run_task(task); });
+  }
+
+ private:
+  ThreadPool& pool_;
+  StopSignal& stop_signal_;
+};
+
+// Runs tasks one at a time, in FIFO order. The pool or its StopSignal stops before the queue is destroyed.
 class SerialQueue {
  public:
-  explicit SerialQueue(ThreadPool& pool) : pool_(pool) {}
+  explicit SerialQueue(PoolHandle pool) : pool_(pool) {}
 
   void post_task(ThreadPool::Task task);
 
  private:
   void run_first_task();
 
-  ThreadPool& pool_;
+  PoolHandle pool_;
   std::mutex mutex_;
   // The first task stays queued while it runs.
   std::deque<ThreadPool::Task> tasks_;

@@ -35,6 +35,13 @@ struct EpochRange {
 };
 
 struct ShardLog : EpochRange {
+  // The log may have no epoch behind a snapshot, and after a migration no term.
+  bool is_end_known() const { return last_index > 0 ? last_term != 0 : vote_state.min_log_end.term != 0; }
+  // Returns the bound of a replica that discards these epochs.
+  LogEnd get_bound_after_discard() const {
+    return std::max(vote_state.min_log_end, LogEnd{last_term, last_index});
+  }
+
   VoteState vote_state;
   // That of epoch last_index, or 0 if it is unknown.
   Term last_term = 0;

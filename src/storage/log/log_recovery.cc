@@ -159,10 +159,6 @@ class LogRecovery {
   }
 
   static bool has_gap(const ShardLog& log) { return log.get_first_index() > log.checkpoint_index + 1; }
-  // The log may have no epoch behind a snapshot, and after a migration no term.
-  static bool is_end_known(const ShardLog& log) {
-    return log.last_index > 0 ? log.last_term != 0 : log.vote_state.min_log_end.term != 0;
-  }
 
   void choose_incarnation(StartEvidence evidence) {
     evidence.is_log_damaged = is_tail_lost_ || (known_damage_.is_record_lost && evidence.log_sequence > 0);
@@ -177,7 +173,8 @@ class LogRecovery {
     }
     // An incarnation must not continue if even one replica has no bound for what it has lost.
     for (const auto& [shard, log] : index_.shards)
-      evidence.is_log_damaged |= (known_damage_.shards.contains(shard) || has_gap(log)) && !is_end_known(log);
+      evidence.is_log_damaged |=
+          (known_damage_.shards.contains(shard) || has_gap(log)) && !log.is_end_known();
     index_.incarnations.record_start(evidence, generate_unique_id());
   }
 
@@ -209,8 +206,8 @@ class LogRecovery {
       vote_state.data_loss = std::max(vote_state.data_loss, data_loss_);
       if (is_store_lost || has_gap(log)) {
         append_encoded(records, LogRecord{.kind = LogRecordKind::kDiscardEpochs, .shard = shard});
-        vote_state.min_log_end = std::max(vote_state.min_log_end, LogEnd{log.last_term, log.last_index});
-        if (!is_end_known(log)) vote_state.data_loss = DataLoss::kLogLost;
+        vote_state.min_log_end = log.get_bound_after_discard();
+        if (!log.is_end_known()) vote_state.data_loss = DataLoss::kLogLost;
       } else if (data_loss_ == DataLoss::kNone) {
         continue;
       }

@@ -77,6 +77,15 @@ bool NodeLog::has_lost_all_epochs(ShardId shard) const {
          (log.vote_state.is_damaged() || log.vote_state.min_log_end.index > log.checkpoint_index);
 }
 
+std::optional<VoteState> NodeLog::find_vote_state_after_discard(ShardId shard) const {
+  const std::lock_guard lock(index_mutex_);
+  const ShardLog& log = index_.shards.at(shard);
+  if (!log.is_end_known()) return std::nullopt;
+  VoteState vote_state = log.vote_state;
+  vote_state.min_log_end = log.get_bound_after_discard();
+  return vote_state;
+}
+
 LogSequence NodeLog::submit_batch(LogBatch batch) {
   queued_bytes_ += batch.encoded_size;
   std::unique_lock lock(queue_mutex_);

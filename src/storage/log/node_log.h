@@ -74,6 +74,9 @@ class NodeLog {
   const IncarnationList& get_incarnations() const { return index_.incarnations; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
+  // Returns the vote state with which the shard's replica may discard its synced epochs, or none if only a
+  // new incarnation can.
+  std::optional<VoteState> find_vote_state_after_discard(ShardId shard) const;
   LogSequence submit_batch(LogBatch batch);
   // Starts to write the submitted batches, if there are any. Later ones then wait for the next call, but not
   // beyond `next_deadline`. A sync costs about 100 us of CPU whatever its size, so busy workers share one.

@@ -74,6 +74,12 @@ void DiskShardStore::complete_purge(const PurgeScope& log_scope) {
   context_.maintenance_pool.post_task([this, log_scope] { versions_.complete_purge(log_scope); });
 }
 
+DiskShardStore::~DiskShardStore() {
+  context_.counters.serving_store_count -= cache_ ? 1 : 0;
+  context_.counters.filter_weight -= get_filter_weight(read_mode_);
+  open_buffer_->close_buffer();
+}
+
 void DiskShardStore::request_checkpoint(EpochIndex index) {
   requested_checkpoint_index_ = index;
   hooks_.wake_worker();
@@ -202,13 +208,13 @@ void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
   requested_checkpoint_index_ = 0;
   checkpoint_horizons_ = horizons_;
   horizon_change_count_ = 0;
-  ++context_.counters.unfinished_table_job_count;
+  ++context_.unfinished_table_job_count;
   // Without the barrier, a crash could leave replaced epochs in the log below the checkpoint.
   commit_queue_.post_task([this, buffer = view_->buffers.front(), barrier = hooks_.make_log_barrier(),
                            horizons = horizons_,
                            checkpoint = std::make_shared<const Checkpoint>(std::move(checkpoint))] {
     versions_.flush_buffer(*buffer, checkpoint, horizons, barrier);
-    --context_.counters.unfinished_table_job_count;
+    --context_.unfinished_table_job_count;
   });
   replace_open_buffer(view_->buffers);
 }

@@ -32,6 +32,8 @@ struct StoreHooks {
 class DiskShardStore final : public ShardStore {
  public:
   DiskShardStore(StoreContext& context, const Path& directory, size_t jitter, StoreHooks hooks);
+  // No task of the store may be running, or run later.
+  ~DiskShardStore() override;
 
   // These five are thread-safe.
   std::shared_ptr<const Version> get_durable_version() const { return versions_.get_version(); }

@@ -44,7 +44,7 @@ class ReadExecutor {
  private:
   // A thread pool, and the work after which a scan leaves it for the next tier.
   struct Tier {
-    ThreadPool& pool;
+    PoolHandle pool;
     size_t max_batch_size;
     size_t max_scan_work;
   };

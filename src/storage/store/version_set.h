@@ -33,6 +33,7 @@ class VersionSet {
   // `on_published` receives every later Version, in order. `jitter` staggers the compactions of stores.
   VersionSet(StoreContext& context, Path directory, size_t jitter,
              std::function<void(const Version&)> on_published);
+  ~VersionSet();
 
   // These four do not block.
   std::shared_ptr<const Version> get_version() const;

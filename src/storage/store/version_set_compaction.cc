@@ -31,6 +31,11 @@ bool copy_rows(auto& rows, RunWriter& writer, CompactionSpace& space, const auto
 
 }  // namespace
 
+VersionSet::~VersionSet() {
+  for (const FamilyState& state : families_)
+    context_.compaction_pacer.add_overdue_runs(-state.overdue_run_count);
+}
+
 void VersionSet::schedule_compaction(Version& version, Family family) {
   FamilyState& state = families_[family];
   state.planner.get_purge_schedule().request_purge(version.horizons->purge);
@@ -42,11 +47,11 @@ void VersionSet::schedule_compaction(Version& version, Family family) {
                                              std::exchange(state.overdue_run_count, overdue_count));
   version.is_backlogged |= overdue_count > 0 && plan.window.run_count >= kBackloggedRunCount;
   state.is_merge_due = plan.kind == CompactionPlan::Kind::kTieringMerge;
-  const auto post_job = [&](ThreadPool& pool, void (VersionSet::*job)(Family)) {
-    ++context_.counters.unfinished_table_job_count;
+  const auto post_job = [&](const PoolHandle& pool, void (VersionSet::*job)(Family)) {
+    ++context_.unfinished_table_job_count;
     pool.post_task([this, family, job] {
       (this->*job)(family);
-      --context_.counters.unfinished_table_job_count;
+      --context_.unfinished_table_job_count;
     });
   };
   const bool needs_expiry =

@@ -6,6 +6,8 @@ SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& 
                                  const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink,
                                  ExitHandler exit_handler)
     : cluster_(cluster),
+      storage_(storage),
+      node_log_(node_log),
       clock_(clock),
       node_(config.node),
       packet_sink_(std::move(packet_sink)),
@@ -17,13 +19,31 @@ SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& 
   for (ShardId shard = 0; shard < owners.size(); ++shard) {
     if (owners[shard] != config.worker_index || config.topology->find_replica_index(shard, node_) < 0)
       continue;
-    SimulatedStore& store =
-        stores_.try_emplace(shard, storage, node_log, shard, [this] { request_iteration(); }).first->second;
-    disks.push_back({shard, &store, storage.disk.shards[shard].checkpoint, node_log.recover_shard(shard)});
+    disks.push_back(open_store(shard));
   }
   WorkerHost& host = *this;
   worker_ = std::make_unique<Worker>(config, host, log_, std::move(disks), clock.get_time());
   request_iteration();
+}
+
+ReplicaDisk SimulatedWorker::open_store(ShardId shard) {
+  stores_[shard] = &all_stores_.emplace_back(storage_, node_log_, shard, [this] { request_iteration(); });
+  return {shard, stores_[shard], storage_.disk.shards[shard].checkpoint, node_log_.recover_shard(shard)};
+}
+
+void SimulatedWorker::rebuild_replica(ShardId shard) {
+  if (worker_->find_replica(shard) == nullptr) return;
+  cluster_.environment.print_trace("node {} rebuilds shard {}", node_, shard);
+  worker_->remove_replica(shard);
+  request_iteration();
+  finish_rebuild(shard);
+}
+
+void SimulatedWorker::finish_rebuild(ShardId shard) {
+  storage_.schedule_write(storage_.profile.max_checkpoint_time, [this, shard] {
+    if (get_store(shard).is_writing() || !node_log_.discard_shard(shard)) return finish_rebuild(shard);
+    post_input([this, shard](Worker& worker) { worker.add_replica(open_store(shard)); });
+  });
 }
 
 void SimulatedWorker::post_input(Input input) {

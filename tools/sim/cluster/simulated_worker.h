@@ -1,6 +1,7 @@
 // One server thread: a production Worker with its simulated log handle and stores.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -29,7 +30,10 @@ class SimulatedWorker final : private WorkerHost {
   // Passes `input` to the worker in its next iteration.
   void post_input(Input input);
   const Worker& get_worker() const { return *worker_; }
-  SimulatedStore& get_store(ShardId shard) { return stores_.at(shard); }
+  SimulatedStore& get_store(ShardId shard) { return *stores_.at(shard); }
+  // Replaces the replica of `shard` with an empty one, as the server does when its store is damaged. Does
+  // nothing while that is in progress.
+  void rebuild_replica(ShardId shard);
 
  private:
   struct Packet {
@@ -45,10 +49,14 @@ class SimulatedWorker final : private WorkerHost {
   void report_event(ShardId shard, Term term, std::string_view event) override;
   void stop_node(std::string_view reason) override;
 
+  ReplicaDisk open_store(ShardId shard);
+  void finish_rebuild(ShardId shard);
   void request_iteration();
   void run_iteration();
 
   ClusterContext& cluster_;
+  const StorageContext& storage_;
+  NodeLog& node_log_;
   const NodeClock& clock_;
   NodeId node_;
   PacketSink packet_sink_;
@@ -56,7 +64,9 @@ class SimulatedWorker final : private WorkerHost {
   bool has_exited_ = false;
   Alarm alarm_;
   SimulatedLog log_;
-  std::map<ShardId, SimulatedStore> stores_;
+  // Replaced stores stay, because scheduled reads refer to them.
+  std::deque<SimulatedStore> all_stores_;
+  std::map<ShardId, SimulatedStore*> stores_;
   std::vector<Input> inputs_;
   std::vector<Packet> outgoing_packets_;
   std::unique_ptr<Worker> worker_;

@@ -45,6 +45,17 @@ void NodeLog::persist_unsynced_prefix() {
   persist_batches(context_.environment.random.draw_index(unsynced_batches_.size() + 1));
 }
 
+bool NodeLog::discard_shard(ShardId shard) {
+  const auto is_of_shard = [&](const auto& record) { return record.first == shard; };
+  for (const LogBatch& batch : unsynced_batches_) {
+    if (std::ranges::any_of(batch.epochs, is_of_shard) || std::ranges::any_of(batch.vote_states, is_of_shard))
+      return false;
+  }
+  context_.disk.shards[shard].discard_store();
+  tails_[shard] = {};
+  return true;
+}
+
 void NodeLog::record_applied(ShardId shard, EpochIndex index) {
   ShardTail& tail = tails_[shard];
   require_condition(index >= tail.applied_index, "node {} shard {}: the applied index went from {} to {}",

@@ -31,6 +31,10 @@ class NodeLog {
   // Moves a random prefix of the unsynced batches to the disk, as a crash may.
   void persist_unsynced_prefix();
 
+  // Drops the store and the epochs of `shard`. Returns false, and does nothing, while it has unsynced
+  // records.
+  bool discard_shard(ShardId shard);
+
   // Reports to the monitor that the replica has applied its epochs through `index`.
   void record_applied(ShardId shard, EpochIndex index);
   void record_snapshot(ShardId shard, EpochIndex index);

@@ -22,6 +22,7 @@ class SimulatedStore final : public ShardStore {
   SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker);
 
   void set_backlogged(bool is_backlogged);
+  bool is_writing() const { return !disk_writes_.empty(); }
   const Rows& get_rows() const { return rows_; }
 
   void set_serving(bool is_serving) override { is_serving_ = is_serving; }

@@ -28,6 +28,17 @@ bool DiskFaults::damage_replicas(NodeId node) {
   return replace_disk(node, disk);
 }
 
+bool DiskFaults::damage_running_stores(NodeId node) {
+  if (!cluster_.get_node(node).has_workers() || !begin_fault(node)) return false;
+  for (ShardId shard = 0; shard < cluster_.get_topology().shards.size(); ++shard) {
+    if (cluster_.get_topology().find_replica_index(shard, node) < 0 ||
+        cluster_.get_environment().random.draw_bool(0.5))
+      continue;
+    cluster_.get_node(node).get_process()->get_worker(shard).rebuild_replica(shard);
+  }
+  return true;
+}
+
 bool DiskFaults::restore_backup(NodeId node) {
   const auto backup = backups_.find(node);
   return backup != backups_.end() && replace_disk(node, backup->second);

@@ -28,6 +28,8 @@ class DiskFaults {
   bool restore_backup(NodeId node);
   // The log loses all since the backup, and its recovery finds that its end is damaged.
   bool damage_log_end(NodeId node);
+  // Does not crash the node. It finds that some of its stores are damaged, and rebuilds them.
+  bool damage_running_stores(NodeId node);
   // Does not crash the node. The new machine gets the backup if there is one, and otherwise an empty disk.
   bool replace_machine(NodeId node, ReplacedProcess replaced_process);
   // The fault of a replaced machine is over only some time after this.

@@ -82,9 +82,9 @@ void FaultInjector::move_leader(NodeId /*target*/, Duration /*duration*/) {
 }
 
 void FaultInjector::wipe_disk(NodeId target, Duration duration) {
-  const auto damage =
-      random_.draw_element({&DiskFaults::wipe_disk, &DiskFaults::wipe_disk, &DiskFaults::wipe_disk,
-                            &DiskFaults::damage_replicas, &DiskFaults::damage_replicas});
+  const auto damage = random_.draw_element(
+      {&DiskFaults::wipe_disk, &DiskFaults::wipe_disk, &DiskFaults::wipe_disk, &DiskFaults::damage_replicas,
+       &DiskFaults::damage_replicas, &DiskFaults::damage_running_stores, &DiskFaults::damage_running_stores});
   lose_disk(target, duration, [this, target, damage] { return (disk_faults_.*damage)(target); });
 }
 

@@ -1,0 +1,71 @@
+#include "storage/store_set.h"
+
+#include <thread>
+
+namespace tideline {
+namespace {
+
+constexpr std::chrono::milliseconds kTaskPollInterval(1);
+
+}  // namespace
+
+DiskShardStore& StoreSet::open_store(ShardId shard, const Path& directory, size_t jitter, StoreHooks hooks) {
+  std::unique_lock lock(mutex_);
+  Slot& slot =
+      slots_.emplace_back(context_, [this, shard](const StorageError& error) { on_failure_(shard, error); });
+  lock.unlock();
+  slot.store = std::make_unique<DiskShardStore>(slot.context, directory, jitter, std::move(hooks));
+  lock.lock();
+  open_slots_[shard] = &slot;
+  return *slot.store;
+}
+
+void StoreSet::close_store(ShardId shard) {
+  std::unique_lock lock(mutex_);
+  const auto entry = open_slots_.extract(shard);
+  lock.unlock();
+  if (entry) close_slot(*entry.mapped());
+}
+
+void StoreSet::close_slot(Slot& slot) {
+  slot.stop_signal.request_stop();
+  // Results that nobody takes count against a limit of the node, for which a running read may be waiting.
+  for (bool has_tasks = true; has_tasks;) {
+    has_tasks = slot.stop_signal.has_running_tasks();
+    std::vector<StoreEvent> events;
+    std::vector<VersionedResult> results;
+    slot.store->poll_events(events);
+    slot.store->get_versioned_reader().poll_results(results);
+    if (has_tasks) std::this_thread::sleep_for(kTaskPollInterval);
+  }
+  slot.store.reset();
+}
+
+DiskShardStore& StoreSet::get_store(ShardId shard) const {
+  const std::lock_guard lock(mutex_);
+  return *open_slots_.at(shard)->store;
+}
+
+StoreSet::Slot* StoreSet::find_slot(ShardId shard) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = open_slots_.find(shard);
+  return entry == open_slots_.end() ? nullptr : entry->second;
+}
+
+void StoreSet::visit_store(ShardId shard, Visitor visit) const {
+  if (Slot* slot = find_slot(shard)) slot->stop_signal.run_task([&] { visit(*slot->store, slot->context); });
+}
+
+void StoreSet::visit_stores(Visitor visit) const {
+  for (const ShardId shard : list_shards()) visit_store(shard, visit);
+}
+
+std::vector<ShardId> StoreSet::list_shards() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ShardId> shards;
+  shards.reserve(open_slots_.size());
+  for (const auto& [shard, slot] : open_slots_) shards.push_back(shard);
+  return shards;
+}
+
+}  // namespace tideline
