@@ -173,6 +173,14 @@ std::vector<std::string> ClusterStatus::list_problems() const {
     const std::string problem = describe_node_problem(node);
     if (!problem.empty()) problems.push_back(fmt::format("node {} {}", node.name, problem));
     if (!node.status) continue;
+    if (node.status->replicas_size() > 0 &&
+        node.membership.value_or(NodeMembership::kJoining) == NodeMembership::kJoining) {
+      problems.push_back(
+          fmt::format("node {} was initialized for a new cluster; stop it, empty its data directory, and run "
+                      "`tideline add-node` and `tideline join`",
+                      node.name));
+      continue;
+    }
     if (node.status->is_clock_wrong()) problems.push_back(describe_wrong_clock(node));
     if (node.status->outage() != v1::NodeStatus::NO_OUTAGE) {
       problems.push_back(
@@ -223,7 +231,9 @@ ClusterStatus merge_node_reports(std::vector<NodeReport> nodes, const Topology* 
   }
   std::vector<ShardReport> shards(shard_count);
   for (const NodeReport& node : nodes) {
-    if (node.status) merge_node_status(node, shards);
+    // A node that was initialized instead of joined reports replicas that the cluster does not have.
+    if (node.status && node.membership.value_or(NodeMembership::kJoining) != NodeMembership::kJoining)
+      merge_node_status(node, shards);
   }
   for (ShardId id = 0; id < shards.size(); ++id) {
     shards[id].shard = id;

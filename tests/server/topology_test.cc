@@ -98,6 +98,19 @@ TEST_F(TopologyTest, NodeOfANewSiteJoinsServesAndIsDescribed) {
   EXPECT_EQ(admin.wait_until_healthy(kTestTimeout).nodes.size(), 3);
 }
 
+TEST_F(TopologyTest, StatusNamesANodeThatWasInitializedInsteadOfJoined) {
+  cluster_.start_all_nodes();
+  add_node();
+  throw_on_error(initialize_data_directory(grown_config_, 0));
+  const auto server = get_value_or_throw(start_server(grown_config_, {.node = 0}));
+  const AdminClient admin(cluster_.get_config());
+  ASSERT_TRUE(wait_until([&] {
+    return testing::Value(admin.collect_status().list_problems(),
+                          testing::Contains(HasSubstr("node new-1 was initialized for a new cluster")));
+  }));
+  EXPECT_EQ(admin.compare_replicas({}, kTestTimeout).size(), TestCluster::kShardCount);
+}
+
 TEST_F(TopologyTest, DamagedCopiesOfTheSavedTopologyAreRepaired) {
   cluster_.start_all_nodes();
   add_node();
