@@ -16,6 +16,7 @@
 #include "cli/unit_flags.h"
 #include "server/logging.h"
 #include "server/stop_signals.h"
+#include "server/topology/node_setup.h"
 
 namespace tideline {
 namespace {
@@ -33,13 +34,24 @@ struct BackupFlags {
   bool disables_feed = false;
 };
 
+// After a reboot, an archiver may start before any node. It then takes the topology that a node on its host
+// has saved.
+ClusterConfig find_cluster_config(const ClusterConfig& file_config, const std::string& identity) {
+  ClusterConfig config = fetch_cluster_config(file_config, identity);
+  for (NodeId node = 0; !config.stored_topology && node < file_config.nodes.size(); ++node) {
+    if (const absl::StatusOr<NodeSetup> setup = load_node_setup(file_config, node, {}); setup.ok())
+      config = setup->config;
+  }
+  return config;
+}
+
 archive::ReplicaClient make_replica_client(const ConnectionFlags& flags) {
   if (!flags.has_target()) throw std::runtime_error("no cluster is given; pass --dir or --config");
   ConnectionTarget target = flags.resolve_target();
   target.config->tls_directory = target.tls_directory;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  return archive::ReplicaClient(fetch_cluster_config(*target.config, target.identity), target.identity);
+  return archive::ReplicaClient(find_cluster_config(*target.config, target.identity), target.identity);
 }
 
 void run_backup(const BackupFlags& flags) {
