@@ -2,8 +2,7 @@
 
 namespace tideline {
 
-void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores,
-                              Clock::time_point now) {
+void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_point now) {
   if (round_ && now >= round_->removal_time && log.finish_purge()) {
     purged_scopes_ = std::move(round_->scopes);
     round_.reset();
@@ -11,12 +10,12 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores,
   Scopes scopes;
   bool needs_round = false;
   for (const ShardId shard : stores.list_shards()) {
- stores.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
-    const std::shared_ptr<const Version> version = store.get_durable_version();
-    const PurgeScope scope = scopes[shard] = version->horizons->purge;
-    if (purged_scopes_[shard] > version->purged_scope) store.complete_purge(purged_scopes_[shard]);
-    needs_round |= scope > std::max(version->purged_scope, purged_scopes_[shard]);
-  });
+    stores.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+      const std::shared_ptr<const Version> version = store.get_durable_version();
+      const PurgeScope scope = scopes[shard] = version->horizons->purge;
+      if (purged_scopes_[shard] > version->purged_scope) store.complete_purge(purged_scopes_[shard]);
+      needs_round |= scope > std::max(version->purged_scope, purged_scopes_[shard]);
+    });
   }
   if (!needs_round || round_) return;
   log.start_purge();

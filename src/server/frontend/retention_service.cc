@@ -38,13 +38,16 @@ class RetentionService final : public v1::Retention::Service {
     if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
     const Topology& topology = runtime_.get_topology();
     response->set_shard_count(static_cast<uint32_t>(topology.shards.size()));
-    std::vector<std::future<v1::NodeRetention::Replica>> replicas;
+    // None for a replica whose store is being rebuilt.
+    using Description = std::optional<v1::NodeRetention::Replica>;
+    std::vector<std::future<Description>> replicas;
     for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
       if (topology.find_replica_index(shard, runtime_.get_options().node) < 0) continue;
-      const auto promise = std::make_shared<std::promise<v1::NodeRetention::Replica>>();
+      const auto promise = std::make_shared<std::promise<Description>>();
       replicas.push_back(promise->get_future());
       runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([promise, shard](Worker& worker) {
-        promise->set_value(describe_replica(worker.get_replica(shard)));
+        Replica* replica = worker.find_replica(shard);
+        promise->set_value(replica != nullptr ? Description(describe_replica(*replica)) : std::nullopt);
       });
     }
     const auto deadline = std::chrono::steady_clock::now() + kWorkerTimeout;
@@ -52,7 +55,7 @@ class RetentionService final : public v1::Retention::Service {
       for (auto& replica : replicas) {
         if (replica.wait_until(deadline) != std::future_status::ready)
           return {grpc::StatusCode::UNAVAILABLE, "a worker of the node does not answer"};
-        *response->add_replicas() = replica.get();
+        if (const Description description = replica.get()) *response->add_replicas() = *description;
       }
     } catch (const std::future_error&) {
       return {grpc::StatusCode::UNAVAILABLE, "the node has stopped"};
