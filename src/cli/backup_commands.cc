@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "admin/admin_credentials.h"
 #include "admin/topology_client.h"
 #include "archive/backup/archiver.h"
 #include "archive/backup/backup.h"
@@ -14,14 +15,15 @@
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
 #include "cli/unit_flags.h"
+#include "config/stored_config.h"
 #include "server/logging.h"
 #include "server/stop_signals.h"
-#include "server/topology/node_setup.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kMinInterval = std::chrono::milliseconds(100);
+constexpr Duration kTopologyPollInterval = std::chrono::seconds(2);
 
 struct BackupFlags {
   ConnectionFlags connection;
@@ -34,30 +36,41 @@ struct BackupFlags {
   bool disables_feed = false;
 };
 
-// After a reboot, an archiver may start before any node. It then takes the topology that a node on its host
-// has saved.
-ClusterConfig find_cluster_config(const ClusterConfig& file_config, const std::string& identity) {
-  ClusterConfig config = fetch_cluster_config(file_config, identity);
-  for (NodeId node = 0; !config.stored_topology && node < file_config.nodes.size(); ++node) {
-    if (const absl::StatusOr<NodeSetup> setup = load_node_setup(file_config, node, {}); setup.ok())
-      config = setup->config;
-  }
-  return config;
-}
-
-archive::ReplicaClient make_replica_client(const ConnectionFlags& flags) {
+ConnectionTarget resolve_cluster(const ConnectionFlags& flags) {
   if (!flags.has_target()) throw std::runtime_error("no cluster is given; pass --dir or --config");
   ConnectionTarget target = flags.resolve_target();
   target.config->tls_directory = target.tls_directory;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  return archive::ReplicaClient(find_cluster_config(*target.config, target.identity), target.identity);
+  return target;
+}
+
+// Returns whether an archiver for `left` needs the same connections and shards as one for `right`.
+bool has_same_placement(const ClusterConfig& left, const ClusterConfig& right) {
+  return std::ranges::equal(left.nodes, right.nodes, {}, &NodeConfig::name, &NodeConfig::name) &&
+         std::ranges::equal(left.make_topology().shards, right.make_topology().shards, {},
+                            &Topology::Shard::replicas, &Topology::Shard::replicas);
+}
+
+// Returns the cluster's configuration once its placement differs from `current`, or none at a stop signal.
+std::optional<ClusterConfig> wait_for_placement_change(const ConnectionTarget& target,
+                                                       const ClusterConfig& current,
+                                                       const sigset_t& signals) {
+  TopologyClient client(current, make_admin_credentials(target.tls_directory, target.identity));
+  while (poll_stop_signal(signals, kTopologyPollInterval) == 0) {
+    const std::optional<Topology> topology = client.find_topology();
+    if (!topology) continue;
+    ClusterConfig config = apply_topology(*target.config, *topology);
+    if (!has_same_placement(config, current)) return config;
+  }
+  return std::nullopt;
 }
 
 void run_backup(const BackupFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tideline"));
   spdlog::set_pattern("%n: %v");
-  archive::ReplicaClient client = make_replica_client(flags.connection);
+  const ConnectionTarget target = resolve_cluster(flags.connection);
+  archive::ReplicaClient client(fetch_cluster_config(*target.config, target.identity), target.identity);
   archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
                            client.get_topology());
   const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
@@ -74,15 +87,9 @@ std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& 
   return nodes;
 }
 
-void run_archiver_process(const BackupFlags& flags) {
+void archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
+                     const std::function<void()>& wait_for_stop) {
   archive::ArchiverOptions options = flags.archiver;
-  if (std::min(options.log_interval, options.base_interval) < kMinInterval)
-    throw std::runtime_error("--log-interval and --base-interval must be at least " +
-                             format_duration(kMinInterval));
-  // Every thread must inherit the signal mask.
-  const sigset_t signals = configure_signals();
-  configure_process_logging("archiver");
-  archive::ReplicaClient client = make_replica_client(flags.connection);
   options.nodes = select_nodes(flags, client.get_config());
   options.spool_directory = flags.spool_directory;
   archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
@@ -96,7 +103,24 @@ void run_archiver_process(const BackupFlags& flags) {
     feed_server.emplace(client, archive, node, flags.feed_port);
     log_event("serving the feed", {{"address", feed_server->get_address()}});
   }
-  run_archiver(client, archive, options, [&] { wait_for_stop_signal(signals); });
+  run_archiver(client, archive, options, wait_for_stop);
+}
+
+void run_archiver_process(const BackupFlags& flags) {
+  if (std::min(flags.archiver.log_interval, flags.archiver.base_interval) < kMinInterval)
+    throw std::runtime_error("--log-interval and --base-interval must be at least " +
+                             format_duration(kMinInterval));
+  // Every thread must inherit the signal mask.
+  const sigset_t signals = configure_signals();
+  configure_process_logging("archiver");
+  const ConnectionTarget target = resolve_cluster(flags.connection);
+  for (std::optional config = fetch_cluster_config(*target.config, target.identity); config;) {
+    archive::ReplicaClient client(*config, target.identity);
+    archive_cluster(flags, client, [&] {
+      config = wait_for_placement_change(target, client.get_config(), signals);
+      if (config) log_event("restarting for a new topology");
+    });
+  }
   flush_logs();
 }
 

@@ -52,6 +52,9 @@ void drain_logs(const ReplicaClient& client, std::deque<ShardArchiver>& shards) 
   run_in_parallel(shards.size(), kRequestThreadCount, [&](size_t index) {
     if (!shards[index].drain_log(clock, deadline))
       spdlog::warn("stopping without the last transactions of shard {}", shards[index].get_shard());
+    if (!shards[index].has_archived_base())
+      spdlog::warn("stopping before shard {} has a base, so nothing is restorable yet",
+                   shards[index].get_shard());
   });
 }
 

@@ -31,6 +31,7 @@ class ShardArchiver {
                 ShardId shard);
 
   ShardId get_shard() const { return shard_; }
+  bool has_archived_base() const { return archive_.read_last_base(shard_).has_value(); }
 
   // Copies epochs from the replicas to the spool.
   Duration spool_log();

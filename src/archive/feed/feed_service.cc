@@ -54,7 +54,9 @@ class FeedService::Stream {
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
                      [this](const v1::FeedBatch& batch) { send_batch(batch); });
-    builder_->flush_batch();
+    // A batch restarts the consumer's timeout, so one that has a cursor gets none before a read has
+    // succeeded.
+    if (!start_clock) builder_->flush_batch();
     while (!builder_->has_reached_end()) {
       if (const std::optional<uint64_t> number =
               live_feed_->find_first_step(builder_->get_cursor_clock(), kWaitInterval)) {
@@ -142,7 +144,7 @@ class FeedService::Stream {
   const CallerAccess access_;
   std::shared_ptr<const LiveFeed> live_feed_;
   std::optional<BatchBuilder> builder_;
-  Time last_send_time_;
+  Time last_send_time_ = read_monotonic_clock();
 };
 
 grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,

@@ -1,0 +1,10 @@
+# Four bugs of the archiver and the feed
+
+An independent tester (a model) found them before the feed was released. None lost data or gave a wrong answer. `tests/archive/test_feed_faults.py` covers all but the first, which has the fix of the second.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After `add-node`, an archiver that started while no node answered skipped shards for good. | It derived a placement from the cluster file, and kept it. | It polls the topology, and starts over when the nodes or the placement differ. |
+| An added node refused the feed. | Archivers announced themselves only to the nodes of their start. | The same. |
+| With an unreadable archive, a consumer neither advanced nor failed. | Each new stream began with an empty batch, which restarted the timeout. | Only a consumer without a cursor gets that batch. |
+| An archiver that stopped before its first bases exited silently, with nothing restorable. | A base follows the first upload of the log. | It warns. It cannot wait, because a first base can take hours. |
