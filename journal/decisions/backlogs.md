@@ -45,3 +45,12 @@ fill the window of 1,000 sends, where the test expects under 100. And its `write
 calls. Both timeouts now read `ServerLimits::read_timeout_clock`, which the test advances once the stream is paused. It keeps
 its assertions, and adds that no timeout comes earlier. `StreamIsPausedWhileItsUnconfirmedResultsFillThePool` had the first
 race too.
+
+## Results
+
+Single runs on 32 cores with 3 to 16 million accounts. The changes were not measured apart.
+
+| Case | Result |
+|---|---|
+| `node-crash` at 250,000/s, with the earlier client and failover | No request abandoned, where 0.2.0 abandoned 13,000 to 26,000 with 40 million accounts |
+| `overload` from 1,000,000/s, twice, and `merchant` at 600,000/s | No election |

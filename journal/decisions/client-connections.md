@@ -38,3 +38,22 @@ other algorithm. The node sets it on its listening socket, so an accepted connec
   `/proc/self/fd` would avoid that, but races with its reuse and costs time for each open file.
 - Python's gRPC has no supported access to its sockets.
 - CUBIC is slower than BBR on a long path with random loss, which a client meets after a failover to another site. That cost was not measured.
+
+## 2,000 connections per site
+
+The target was a provisional p99 of 10 ms at 250,000/s. **It is missed by far.** These are single runs of 4 s on 32 cores, in which each request is its own message:
+
+| Offered; generators per site; front-end threads | Confirmed per second | Provisional p50; p99, ms | Front end, cores per node | Generators, cores of 7 |
+|---|---|---|---|---|
+| 150,000/s; 1; 1 | 146,000 | 87; 430 | 0.98 | 5.0 |
+| 250,000/s; 2; 1 | 227,000 | 256; 934 | 0.99 | 5.8 |
+| 250,000/s; 2; 2 | 205,000 | 348; 1,360 | 1.9 | 5.9 |
+| 250,000/s; 2; 3, without the node's BDP probes | 199,000 | 496; 1,835 | 2.6 | 6.0 |
+
+An unbatched request costs a front-end thread about 22 us, and a generator 27. The generators and the emulator fill their cores, so these runs do not show whether more
+front-end threads would help real clients. `sendmsg` is 40% of the front end, and gRPC a third.
+
+A trace shows six packets per request instead of three. gRPC 1.51 sends a `WINDOW_UPDATE` at once whenever a read is started on an empty stream, so each message that either
+side receives causes a packet of its own. A write with a buffer hint, followed by the read, might put both into one packet,
+but the answer would stay in the buffer if that read found a message waiting. It was not built. The remedies are a gRPC that delays small updates, or a front end on a plain
+HTTP/2 library.
