@@ -21,6 +21,9 @@ class TopologyTest : public testing::Test {
  protected:
   // The new site and its node come first in the file, so no id equals the cluster's.
   TopologyTest() {
+    for (SiteConfig& site : grown_config_.sites) {
+      for (SiteId& follower : site.followers) ++follower;
+    }
     grown_config_.sites.insert(grown_config_.sites.begin(),
                                {.name = "new", .prefixes = {"new/"}, .followers = {1, 2}});
     for (NodeConfig& node : grown_config_.nodes) ++node.site;
