@@ -69,7 +69,7 @@ class TestReplica {
  public:
   explicit TestReplica(const TestReplicaOptions& options = {})
       : worker(options.start),
-        replica(worker.services,
+        replica(worker.services, options.start,
                 {.shard = options.shard, .store = &store, .log = {options.vote_state, options.epochs}}) {}
 
   void receive_message(NodeId sender, const auto& message) {
