@@ -36,6 +36,23 @@ With only a retention of ids, the horizon of results advances only while an eras
 Besides tables: the log, its recycled spare file, the stale tail of a recycled segment, and the templates of packed epochs, which every checkpoint stores
 (`CheckpointAfterDiscardedTemplatesHasNoValueOfEarlierRecords` shows that they do). A purge covers all four.
 
+## Measurement
+
+One run, on an otherwise idle machine with 32 cores: a local cluster with `retention set --request-ids 2m --history h/=2m`, and `bench payments --rate 250000 --duration 360 --request-ids random` with 40 million accounts.
+Sizes are the sums over all five nodes, in MiB. The load began at about second 35.
+
+| Second | 93 | 153 | 183 | 243 | 303 | 364 | 394 |
+|---|---|---|---|---|---|---|---|
+| Tables | 3,775 | 7,327 | 8,531 | 8,544 | 8,905 | 8,900 | 9,147 |
+| Logs | 4,398 | 8,110 | 9,956 | 10,496 | 10,304 | 10,304 | 10,304 |
+| Resident memory | 20,940 | 21,349 | 21,533 | 21,737 | 21,868 | 21,948 | 21,989 |
+
+- All 90 million transactions were confirmed, and the audit passed. The p99 excess was 12.9 ms, and its median in each 30 s stayed between 9.3 and 11.4 ms. The worst second had 44.5 ms, and the p99.9 was 80 ms.
+- Tables grew by 59 MiB/s before the first expiry, and by 3 MiB/s afterwards. Replaced balances that await a merge are the likely cause, but that was not checked. Memory still grew by 1 to 2 MiB/s.
+  So six minutes do not prove that 30 stay flat.
+- The servers took 47.2 us of CPU per transaction. An earlier commit took 27.3 us in a run of 10 s with UUIDv7 ids and no retention. The shares of the random ids, of the longer run's merges and of the expiry were not separated.
+  Rewrites of merged request tables are the first suspect; time windows would avoid them.
+
 ## Found on the way
 
 - A filled `id_partition` keeps the stamp of the row that it copies, and would have expired before the request that filled it. It now stores a time of its own.
