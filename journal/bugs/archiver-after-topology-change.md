@@ -6,5 +6,5 @@ An independent tester (a model) found them before the feed was released. None lo
 |---|---|---|
 | After `add-node`, an archiver that started while no node answered skipped shards for good. | It derived a placement from the cluster file, and kept it. | It polls the topology, and starts over when the nodes or the placement differ. |
 | An added node refused the feed. | Archivers announced themselves only to the nodes of their start. | The same. |
-| With an unreadable archive, a consumer neither advanced nor failed. | Each new stream began with an empty batch, which restarted the timeout. | Only a consumer without a cursor gets that batch. |
+| With an unreadable archive, a consumer neither advanced nor failed. | Each new stream sent empty batches until it failed, and they restarted the timeout. | A consumer with a cursor gets none while a read is failing. Omitting only the first batch did not help. |
 | An archiver that stopped before its first bases exited silently, with nothing restorable. | A base follows the first upload of the log. | It warns. It cannot wait, because a first base can take hours. |

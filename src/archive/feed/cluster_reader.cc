@@ -50,11 +50,14 @@ Duration ClusterReader::run_task(ShardId shard_id) {
   Shard& shard = shards_[shard_id];
   try {
     const Duration delay = advance_shard(shard_id);
-    shard.first_failure_time.reset();
+    if (std::exchange(shard.first_failure_time, std::nullopt)) --failing_shard_count_;
     return delay;
   } catch (const std::runtime_error& error) {
     const Time now = read_monotonic_clock();
-    if (!shard.first_failure_time) shard.first_failure_time = now;
+    if (!shard.first_failure_time) {
+      shard.first_failure_time = now;
+      ++failing_shard_count_;
+    }
     // Epochs remain if their decoding has failed.
     const bool is_permanent = dynamic_cast<const LogGapError*>(&error) != nullptr || !shard.epochs.empty();
     if (!is_permanent && now < *shard.first_failure_time + kFailureTimeout) return kRetryDelay;

@@ -106,10 +106,11 @@ class FeedService::Stream {
     last_send_time_ = read_monotonic_clock();
   }
 
-  void add_step(const FeedStep& step, bool is_ordered) {
+  void add_step(const FeedStep& step, bool is_ordered, bool may_send_heartbeat = true) {
     if (context_.IsCancelled()) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
     builder_->add_step(step, is_ordered);
-    if (read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval) builder_->flush_batch();
+    if (may_send_heartbeat && read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval)
+      builder_->flush_batch();
   }
 
   // Returns at the end of the stream, or if the consumer has fallen behind.
@@ -132,8 +133,10 @@ class FeedService::Stream {
     }
     ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), kMaxReadAheadBytes);
     while (!builder_->has_reached_end() &&
-           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0)))
-      add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true);
+           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0))) {
+      const FeedStep step = reader.take_step(kWaitInterval);
+      add_step(step, /*is_ordered=*/true, /*may_send_heartbeat=*/!reader.has_failing_shard());
+    }
   }
 
   FeedService& service_;
