@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kPauseDelay = std::chrono::milliseconds(10);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
-// The consumers then move to another archiver.
-constexpr Duration kFailureTimeout = std::chrono::seconds(5);
+// The consumers then move to another archiver. They give a silent stream 5 s, so they still get the cause.
+constexpr Duration kFailureTimeout = std::chrono::seconds(4);
 // A thread waits for one replica at a time, which may be far away.
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kMaxDecodedBytes = size_t{128} << 10;

@@ -49,17 +49,20 @@ LogCursor ShardLog::find_state(uint64_t clock) {
     }
     if (distance >= end_index) break;
   }
-  const uint64_t oldest_clock = find_oldest_clock();
-  if (oldest_clock <= clock)
-    throw_error<UnavailableError>("the archive of shard {} is being written", shard_);
+  // Objects of several archivers overlap, so the one that starts first may end after `later_log`.
+  LogCursor oldest_state = read_oldest_state();
+  const uint64_t oldest_clock = oldest_state.get_logged_clock();
+  if (oldest_clock <= clock) return oldest_state;
   throw_error<LogGapError>("the cursor is at {}, but the archive of shard {} starts at {}",
                            format_clock(clock), shard_, format_clock(oldest_clock));
 }
 
-uint64_t ShardLog::find_oldest_clock() {
+uint64_t ShardLog::find_oldest_clock() { return read_oldest_state().get_logged_clock(); }
+
+LogCursor ShardLog::read_oldest_state() const {
   const std::vector<LogName> logs = archive_.list_logs(shard_);
   if (logs.empty()) throw_error<UnavailableError>("the archive has no log of shard {} yet", shard_);
-  return read_start(std::ranges::min(logs, {}, &LogName::first_index)).get_logged_clock();
+  return read_start(std::ranges::min(logs, {}, &LogName::first_index));
 }
 
 std::vector<Epoch> ShardLog::read_archived_epochs(const EpochIdentity& after) {

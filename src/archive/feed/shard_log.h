@@ -32,6 +32,7 @@ class ShardLog final : public EpochSource {
  private:
   // Returns none if the archive ends at `after`.
   std::vector<Epoch> read_archived_epochs(const EpochIdentity& after);
+  LogCursor read_oldest_state() const;
   LogCursor read_start(const LogName& name) const;
 
   const Archive& archive_;
