@@ -10,6 +10,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 ## Decisions
 
 - [Admission control and slow clients](decisions/admission.md)
+- [Arbiters](decisions/arbiters.md)
 - [Backup and restore](decisions/archive.md)
 - [The backlog of an outage](decisions/backlog-in-clients.md)
 - [Backlogs, and iterations under overload](decisions/backlogs.md)
@@ -21,18 +22,23 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The clock guard](decisions/clock-guard.md)
 - [A schema and cluster versions for the peer protocol](decisions/cluster-versions.md)
 - [Column pages](decisions/column-pages.md)
+- [The cost of the commit path](decisions/commit-path.md)
 - [What the fixes cost](decisions/cost-of-fixes.md)
 - [The disk at 1,000,000/s](decisions/disk-contention.md)
 - [Damaged, missing and deleted files](decisions/disk-damage.md)
 - [The encoding of epochs](decisions/epoch-encoding.md)
 - [Expressions and snapshots in the API](decisions/expression-and-snapshot-api.md)
+- [A failover of half a second](decisions/fast-failover.md)
+- [The change feed](decisions/feed.md)
 - [Fuzzing the parsers that need a cluster](decisions/fuzzing.md)
 - [Deleted rows, wide partitions and expensive scans](decisions/garbage-collection.md)
 - [Replicas that run but cannot work](decisions/gray-failures.md)
 - [The history checker](decisions/history-checker.md)
 - [Tables for history and for time-ordered ids](decisions/history-tables.md)
+- [Overload of a hot shard](decisions/hot-shard-overload.md)
 - [Import](decisions/import.md)
 - [Request ids of interactive transactions](decisions/interactive-request-ids.md)
+- [Execution without overlay keys](decisions/keyless-execution.md)
 - [Links that fail while they look connected](decisions/link-failures.md)
 - [The load generator and its audit](decisions/load-generator.md)
 - [Controlling the processes of a local cluster](decisions/local-cluster.md)
@@ -49,10 +55,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
 - [Checking the documented promises from outside](decisions/promise-check.md)
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
+- [The fixed cost of an epoch](decisions/replication-fixed-cost.md)
 - [The rule of request ids](decisions/request-id-rule.md)
 - [The scope and the digest of a request id](decisions/request-ids.md)
 - [The node repeats aborted sends](decisions/resends-in-the-node.md)
+- [Resident tables](decisions/resident-tables.md)
 - [The thresholds of memory, queues and disk space in 0.2.0](decisions/resource-thresholds.md)
+- [Retention and erasure](decisions/retention.md)
 - [Reading rows at an earlier clock](decisions/row-versions.md)
 - [Scaling out to 40 machines](decisions/scale-out.md)
 - [Scans, and rejections for size](decisions/scans-and-limits.md)
@@ -63,9 +72,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Statements from the disk](decisions/statements-from-disk.md)
 - [The layout of the store](decisions/storage-layout.md)
 - [Storage simulation](decisions/storage-simulation.md)
+- [Rebuilding a damaged store in a running node](decisions/store-rebuild.md)
+- [The stored topology, and finalizing an upgrade](decisions/stored-topology.md)
 - [Tests run without their fixes](decisions/tests-without-their-fixes.md)
 - [Threads of a node](decisions/threading.md)
 - [The cluster's time in expressions](decisions/time-in-expressions.md)
+- [One set of timeouts](decisions/timeouts.md)
 - [The peer transport](decisions/transport.md)
 - [Votes belong to incarnations](decisions/votes-belong-to-incarnations.md)
 - [When a replica may vote](decisions/voting-rule.md)

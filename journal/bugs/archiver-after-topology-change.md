@@ -8,3 +8,6 @@ An independent tester (a model) found them before the feed was released. None lo
 | An added node refused the feed. | Archivers announced themselves only to the nodes of their start. | The same. |
 | With an unreadable archive, a consumer neither advanced nor failed. | Each new stream sent empty batches until it failed, and they restarted the timeout. | A consumer with a cursor gets none while a read is failing. Omitting only the first batch did not help. |
 | An archiver that stopped before its first bases exited silently, with nothing restorable. | A base follows the first upload of the log. | It warns. It cannot wait, because a first base can take hours. |
+
+The test of the added node once failed with a stream that stayed silent, and 40 further runs did not repeat that. Reading found a possible cause: objects of several archivers overlap,
+and the search for a cursor missed one that starts first but ends later, so it failed for good. That is fixed, but not confirmed as the cause.
