@@ -6,7 +6,7 @@ An independent tester (a model) found them before the feed was released. None lo
 |---|---|---|
 | After `add-node`, an archiver that started while no node answered skipped shards for good. | It derived a placement from the cluster file, and kept it. | It polls the topology, and starts over when the nodes or the placement differ. |
 | An added node refused the feed. | Archivers announced themselves only to the nodes of their start. | The same. |
-| With an unreadable archive, a consumer neither advanced nor failed. | Each new stream sent empty batches until it failed, and they restarted the timeout. | A consumer with a cursor gets none while a read is failing. Omitting only the first batch did not help. |
+| With an unreadable archive, a consumer neither advanced nor failed. | Each new stream sent empty batches until it failed, and they restarted the timeout. | A stream that is behind finds its start in shard 0 before its first batch. Omitting that batch broke `--output`. A lasting failure of only another shard's objects still restarts the timeout. |
 | An archiver that stopped before its first bases exited silently, with nothing restorable. | A base follows the first upload of the log. | It warns. It cannot wait, because a first base can take hours. |
 
 The test of the added node once failed with a stream that stayed silent, and 40 further runs did not repeat that. Reading found a possible cause: objects of several archivers overlap,

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kPauseDelay = std::chrono::milliseconds(10);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
-// The consumers then move to another archiver. They give a silent stream 5 s, so they still get the cause.
-constexpr Duration kFailureTimeout = std::chrono::seconds(4);
+// The consumers then move to another archiver.
+constexpr Duration kFailureTimeout = std::chrono::seconds(5);
 // A thread waits for one replica at a time, which may be far away.
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kMaxDecodedBytes = size_t{128} << 10;
@@ -50,14 +50,11 @@ Duration ClusterReader::run_task(ShardId shard_id) {
   Shard& shard = shards_[shard_id];
   try {
     const Duration delay = advance_shard(shard_id);
-    if (std::exchange(shard.first_failure_time, std::nullopt)) --failing_shard_count_;
+    shard.first_failure_time.reset();
     return delay;
   } catch (const std::runtime_error& error) {
     const Time now = read_monotonic_clock();
-    if (!shard.first_failure_time) {
-      shard.first_failure_time = now;
-      ++failing_shard_count_;
-    }
+    if (!shard.first_failure_time) shard.first_failure_time = now;
     // Epochs remain if their decoding has failed.
     const bool is_permanent = dynamic_cast<const LogGapError*>(&error) != nullptr || !shard.epochs.empty();
     if (!is_permanent && now < *shard.first_failure_time + kFailureTimeout) return kRetryDelay;

@@ -22,8 +22,6 @@ class ClusterReader {
   // Waits up to `timeout` for news, so the step may be empty. Throws if a shard has a gap, or has been
   // unreadable for some seconds.
   FeedStep take_step(Duration timeout);
-  // True while the last read of any shard has failed, and is being repeated.
-  bool has_failing_shard() const { return failing_shard_count_ > 0; }
 
  private:
   struct Shard {
@@ -45,7 +43,6 @@ class ClusterReader {
 
   const std::optional<uint64_t> after_clock_;
   const size_t max_bytes_;
-  std::atomic<size_t> failing_shard_count_ = 0;
   // Each is used only by its task.
   std::deque<Shard> shards_;
   // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.

@@ -54,9 +54,12 @@ class FeedService::Stream {
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
                      [this](const v1::FeedBatch& batch) { send_batch(batch); });
-    // A batch restarts the consumer's timeout, so one that has a cursor gets none before a read has
-    // succeeded.
-    if (!start_clock) builder_->flush_batch();
+    // A batch restarts the consumer's timeout, so a stream that needs an unreadable archive must fail before
+    // it.
+    if (start_clock && !builder_->has_reached_end() &&
+        !live_feed_->find_first_step(*start_clock, kWaitInterval))
+      ShardLog(service_.sources_, /*shard=*/0).find_state(*start_clock);
+    builder_->flush_batch();
     while (!builder_->has_reached_end()) {
       if (const std::optional<uint64_t> number =
               live_feed_->find_first_step(builder_->get_cursor_clock(), kWaitInterval)) {
@@ -106,11 +109,10 @@ class FeedService::Stream {
     last_send_time_ = read_monotonic_clock();
   }
 
-  void add_step(const FeedStep& step, bool is_ordered, bool may_send_heartbeat = true) {
+  void add_step(const FeedStep& step, bool is_ordered) {
     if (context_.IsCancelled()) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
     builder_->add_step(step, is_ordered);
-    if (may_send_heartbeat && read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval)
-      builder_->flush_batch();
+    if (read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval) builder_->flush_batch();
   }
 
   // Returns at the end of the stream, or if the consumer has fallen behind.
@@ -133,10 +135,8 @@ class FeedService::Stream {
     }
     ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), kMaxReadAheadBytes);
     while (!builder_->has_reached_end() &&
-           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0))) {
-      const FeedStep step = reader.take_step(kWaitInterval);
-      add_step(step, /*is_ordered=*/true, /*may_send_heartbeat=*/!reader.has_failing_shard());
-    }
+           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0)))
+      add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true);
   }
 
   FeedService& service_;
@@ -147,7 +147,7 @@ class FeedService::Stream {
   const CallerAccess access_;
   std::shared_ptr<const LiveFeed> live_feed_;
   std::optional<BatchBuilder> builder_;
-  Time last_send_time_ = read_monotonic_clock();
+  Time last_send_time_;
 };
 
 grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
