@@ -1,4 +1,5 @@
 // Short runs of `tideline chaos`, and proof that its checks can fail.
+#include "checker/retention_workload.h"
 #include "system/system_fixture.h"
 
 namespace tideline {
@@ -10,7 +11,8 @@ using testing::ThrowsMessage;
 using ChaosTest = SystemTest;
 
 TEST_F(ChaosTest, RandomFaultsLeaveValidHistory) {
-  start_cluster({.shard_count = 10});
+  // The run sets a retention, under which the fixture's load continues.
+  start_cluster({.shard_count = 10}, checker::kUnexpiringRequestTime);
   const chaos::ChaosResult result = chaos::run_with_faults(
       *cluster_, {.load = {.seed = 1},
                   .duration = std::chrono::seconds(20),

@@ -17,7 +17,7 @@ client::Transaction make_transfer(std::string_view payer, std::string_view payee
   return client::Transaction().add(payer, "balance", -amount, {.min = 0}).add(payee, "balance", amount);
 }
 
-void SystemTest::start_cluster(LocalClusterOptions options) {
+void SystemTest::start_cluster(LocalClusterOptions options, uint64_t request_time) {
   fault_directory_ = std::filesystem::temp_directory_path() / ("tideline-faults-" + generate_cluster_id());
   std::filesystem::create_directory(fault_directory_);
   setenv(kDiskFaultDirectoryVariable, fault_directory_.c_str(), 1);
@@ -34,7 +34,7 @@ void SystemTest::start_cluster(LocalClusterOptions options) {
     clients_.push_back(chaos::create_client(config, {node.client.advertised.to_string()}));
   }
   const uint64_t seed = hash_bytes(testing::UnitTest::GetInstance()->current_test_info()->name());
-  load_.emplace(config, chaos::LoadOptions{.seed = seed, .rate = 200});
+  load_.emplace(config, chaos::LoadOptions{.seed = seed, .rate = 200, .request_time = request_time});
   wait_for_confirmations();
 }
 

@@ -39,7 +39,8 @@ client::Transaction make_transfer(std::string_view payer, std::string_view payee
 class SystemTest : public testing::Test {
  protected:
   // Starts the cluster and the load. The default has one shard per site.
-  void start_cluster(LocalClusterOptions options = {});
+  // `request_time` is that of the load's requests.
+  void start_cluster(LocalClusterOptions options = {}, uint64_t request_time = 0);
   void TearDown() override;
 
   // Returns a client that uses only `node`.
