@@ -46,7 +46,6 @@ namespace tideline {
   X(resolve_open_stamp)             /* The resolved clock includes the stamp of unresolved writes. */        \
   X(skip_idle_epochs)               /* An idle leader does not log its clock. */                             \
   X(ignore_heard_clock)             /* A leader does not advance to the clocks of other leaders. */          \
-  X(decision_without_clock)         /* Only a commit advances a participant's clock. */                      \
   X(read_below_checkpoint)          /* A store reads at a clock below that of its checkpoint. */             \
   X(version_delta_by_result)        /* A snapshot takes the result of a delta instead of its amount. */      \
   X(ignore_token)                   /* A local read does not wait for its token. */                          \
@@ -77,6 +76,7 @@ namespace tideline {
   Y(arbiter_ignores_bound)      /* An arbiter votes for a log that ends before its bound. */              \
   Y(arbiter_replies_before_sync) /* An arbiter reports a vote or a bound that is not synced. */           \
   Y(keep_common_end)            /* The common end stays when another node becomes a voter. */             \
+  Y(decision_without_clock)         /* Only a commit advances a participant's clock. */                      \
   Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
 
 // clang-format on

@@ -1,6 +1,7 @@
 # The planted bugs are linked in, and the environment variable TIDELINE_PLANTED_BUG switches one on.
 add_component_test(replication tideline_sim tideline_protocol_with_bugs)
-target_sources(replication_test PRIVATE ../protocol/resolved_clock_test.cc ../protocol/test_worker.cc
+target_sources(replication_test PRIVATE ../protocol/participant_test.cc ../protocol/resolved_clock_test.cc
+               ../protocol/test_executor.cc ../protocol/test_worker.cc
                ../scenarios/operations.cc ../scenarios/scenario.cc)
 
 # Each scripted bug must make a test fail. The tests pass without it, so the bug is the cause.
