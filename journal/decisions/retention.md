@@ -58,6 +58,8 @@ Sizes are the sums over all five nodes, in MiB. The load began at about second 3
 - A filled `id_partition` keeps the stamp of the row that it copies, and would have expired before the request that filled it. It now stores a time of its own.
 - An expired send must not fill an `id_partition`: it has no outcome to copy.
 - The cluster's own writes of its topology had no request time, so no node could have been added under a retention of ids.
+- Seed 504 reported a history row missing within its retention. The simulated store was wrong: it dropped, without a version, a row that was resolved after its expiry, so a snapshot between the two lacked it.
+  The real store keeps such a row for that snapshot (`SnapshotBeforeAnExpirySeesARowThatIsResolvedAfterIt`). The check is unchanged.
 - Horizons that advanced while the wall clock stood still kept the simulator's logs from settling. A leader now logs none that cannot move.
 
 ## Open

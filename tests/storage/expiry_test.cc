@@ -189,6 +189,17 @@ TEST_F(ExpiryTest, SnapshotSeesTheHorizonsOfItsOwnClock) {
   EXPECT_EQ(wait_for_result().page.non_integer_count, 1);
 }
 
+TEST_F(ExpiryTest, SnapshotBeforeAnExpirySeesARowThatIsResolvedAfterIt) {
+  ASSERT_TRUE(get_reader().create_pin(1, get_clock(10)));
+  expire_history(50);
+  put_stamped_item("history/", 10);
+  save_checkpoint();
+  for (const uint64_t clock : {horizons_.clock - 1, horizons_.clock}) {
+    get_reader().start_scan(1, {"p", "", "", false, 10, SIZE_MAX}, clock);
+    EXPECT_EQ(count_entries(wait_for_result().bytes), clock < horizons_.clock ? 1 : 0);
+  }
+}
+
 TEST_F(ExpiryTest, RequestedPurgeSurvivesARestartAndLeavesNoDeletedValueInAnyFile) {
   const std::string secret = make_random_bytes(64, 1);
   // The value is a negligible part of its table.

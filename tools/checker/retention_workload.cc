@@ -162,9 +162,13 @@ void RetentionWorkload::check_history(size_t send_index, const Answer& answer) {
     const bool is_covered = kind == SentRequest::Kind::kLocalScan
                                 ? payment.stamp->clock <= answer.clock
                                 : payment.confirmation_position <= send_index;
-    require_condition(!is_covered || numbers.contains(static_cast<int64_t>(index)) ||
-                          is_older(payment.stamp->clock, policy_.history[0].duration_us, answer),
-                      payment, "left the history within its retention");
+    require_condition(
+        !is_covered || numbers.contains(static_cast<int64_t>(index)) ||
+            is_older(payment.stamp->clock, policy_.history[0].duration_us, answer),
+        payment,
+        fmt::format("has the stamp {}, but left the history of a {} scan at {} within its retention of {} us",
+                    payment.stamp->clock, kind == SentRequest::Kind::kLocalScan ? "local" : "strict",
+                    answer.clock, policy_.history[0].duration_us));
   }
 }
 

@@ -58,7 +58,15 @@ void SimulatedStore::write_row(const RowKey& key, const Value& value, const RowV
     check_contract(false, fmt::format("the outcome of request {} is replaced or deleted", key.item));
   }
   has_shadow_rows_ |= key.kind == RowKind::kShadowRequest;
-  if (!horizons_.has_item_expired(key.item)) versioned_reader_.record_write(key, value, version);
+  versioned_reader_.record_write(key, value, version);
+  if (!is_request_row(key.kind) && horizons_.has_item_expired(key.item)) {
+    // A write can be resolved after its item has expired. Snapshots between its stamp and that expiry have
+    // it.
+    rows_.write_row(row_key, encode(value));
+    const auto expiry = std::ranges::find_if(
+        horizon_history_, [&](const Horizons& horizons) { return horizons.has_item_expired(key.item); });
+    versioned_reader_.record_write(key, Value{}, {std::max(expiry->clock, version.clock)});
+  }
   rows_.write_row(row_key, row_value);
   invalidate_cached_value();
 }
@@ -76,6 +84,7 @@ std::optional<std::string> SimulatedStore::find_expired_value(const RowKey& key,
 void SimulatedStore::set_horizons(const Horizons& horizons) {
   horizons_ = horizons;
   if (horizons.clock == 0) return;
+  horizon_history_.push_back(horizons);
   const size_t first_write_index = writes_since_checkpoint_.size();
   rows_.visit_rows([&](const RowKey& key, std::string_view encoded_value) {
     Value value;

@@ -78,6 +78,8 @@ class SimulatedStore final : public ShardStore {
 
   Rows rows_;
   Horizons horizons_;
+  // All that this process has had, oldest first.
+  std::vector<Horizons> horizon_history_;
   SimulatedVersionedReader versioned_reader_;
   WriteList writes_since_checkpoint_;
   std::string cached_value_;
