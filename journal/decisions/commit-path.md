@@ -45,3 +45,8 @@ A later profile by instruction showed three stalls that no count reveals. Removi
 
 Of the 38,500, packing and unpacking take 5,400, decoding the log and expanding its rows 7,000, the stores' write buffers 4,500, execution 11,000, and messages and attempts 7,000 (estimated from
 the functions' own costs). Three copies each turn every record into rows, which is why the roofline needs followers that receive finished tables.
+
+## The whole cluster at 250,000/s
+
+With all changes of this entry and of [keyless execution](keyless-execution.md), three runs that alternated with 0.2.0 on 32 quiet cores took 38.6 to 40.2 µs of server CPU time per transaction, against 39.3 to 40.2.
+So a fifth fewer instructions in the workers gained nothing at this rate, where fixed costs dominate. The default number of workers rose in between, and its share was not measured.

@@ -231,3 +231,8 @@ of a server one per core up to eight.
 
 At 250,000/s, one worker with ticks of 2.4 ms cost 22.1 us at a median excess of 14.5 ms; two cost 33.0 at 7.4 ms, and four 37.5 at 6.2 ms. Of the last, the workers have
 23.6 us, the front end 5.4, the log 4.4 and the transport 2.9.
+
+## Replaced tests of the worker assignment
+
+The four cases of `WorkerAssignmentTest` were rewritten for the rule that spreads workers by load. `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` now keeps its workers busy instead of blocking them.
+Only their author has checked these replacements.

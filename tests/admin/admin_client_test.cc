@@ -10,6 +10,7 @@
 #include "admin/status_format.h"
 #include "config/files.h"
 #include "support/temporary_directory.h"
+#include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
 namespace {
@@ -34,7 +35,8 @@ class FakeNode : public v1::Admin::Service {
   FakeNode() {
     grpc::ServerBuilder builder;
     builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_);
-    server_ = builder.RegisterService(this).RegisterService(&api_).BuildAndStart();
+    server_ =
+        builder.RegisterService(this).RegisterService(&api_).RegisterService(&topology_).BuildAndStart();
   }
 
   uint16_t get_port() const { return port_; }
@@ -72,6 +74,8 @@ class FakeNode : public v1::Admin::Service {
   int status_request_count_ = 0;
   std::pair<int, int> failing_range_;
   int port_ = 0;
+  // It answers UNIMPLEMENTED. ThreadSanitizer cannot see how gRPC synchronizes calls of unknown services.
+  v1::TopologyAdmin::Service topology_;
   std::unique_ptr<grpc::Server> server_;
 };
 
