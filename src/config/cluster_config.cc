@@ -47,7 +47,10 @@ std::vector<Topology::Shard> place_shards(const ClusterConfig& config) {
       shards[shard].replicas[replica] = node;
     }
   }
-  for (const auto& [shard, replicas] : config.shard_placements) shards[shard].replicas = replicas;
+  for (const auto& [shard, replicas] : config.shard_placements) {
+    shards[shard].replicas = replicas;
+    shards[shard].is_pinned = true;
+  }
   for (ShardId shard = 0; shard < shards.size(); ++shard)
     shards[shard].home_site = config.get_home_site(shard);
   return shards;
@@ -144,7 +147,7 @@ Topology ClusterConfig::make_topology() const {
   for (const SiteConfig& site : sites) topology.sites.push_back({site.name});
   for (const NodeConfig& node : nodes) {
     topology.nodes.push_back({node.name, node.site, NodeMembership::kActive, node.peer.advertised.to_string(),
-                              node.client.advertised.to_string()});
+                              node.client.advertised.to_string(), /*is_draining=*/false, node.is_dedicated});
   }
   topology.shards = place_shards(*this);
   topology.routes = make_routes(*this);

@@ -15,7 +15,11 @@ bool has_valid_ids(const Topology& topology) {
   const auto is_shard = [&](ShardId shard) { return shard < topology.shards.size(); };
   const auto is_valid_shard = [&](const Topology::Shard& shard) {
     return std::ranges::all_of(shard.replicas, is_node) && is_site(shard.home_site) &&
-           std::ranges::all_of(shard.permitted_sites, is_site);
+           std::ranges::all_of(shard.permitted_sites, is_site) &&
+           std::ranges::all_of(shard.outgoing_nodes, is_node) &&
+           std::ranges::max(shard.initial_replicas) < topology.nodes.size() &&
+           std::ranges::all_of(shard.preferred_sites, is_site) &&
+           (shard.preferred_sites.empty() || shard.preferred_sites.size() == kReplicaCount);
   };
   const auto is_valid_route = [&](const Topology::Route& route) {
     return !route.shards.empty() && std::ranges::all_of(route.shards, is_shard);
@@ -27,6 +31,16 @@ bool has_valid_ids(const Topology& topology) {
 }
 
 }  // namespace
+
+std::vector<NodeId> Topology::Shard::list_holders() const {
+  std::vector<NodeId> holders(replicas.begin(), replicas.end());
+  holders.insert(holders.end(), outgoing_nodes.begin(), outgoing_nodes.end());
+  return holders;
+}
+
+bool Topology::Shard::may_hold_copy(NodeId node) const {
+  return std::ranges::count(replicas, node) > 0 || std::ranges::count(outgoing_nodes, node) > 0;
+}
 
 bool Topology::Shard::may_use_site(SiteId site) const {
   return permitted_sites.empty() || std::ranges::count(permitted_sites, site) > 0;
@@ -69,6 +83,20 @@ size_t Topology::count_replicas(NodeId node) const {
       shards, [&](const Shard& shard) { return std::ranges::count(shard.replicas, node) > 0; });
 }
 
+void Topology::set_replicas(ShardId shard, const ReplicaNodes& replicas) {
+  Shard& target = shards[shard];
+  if (replicas == target.replicas) return;
+  original_fingerprint = compute_fingerprint();
+  target.initial_replicas = target.get_initial_replicas();
+  if (target.preferred_sites.empty()) {
+    for (const NodeId node : target.replicas) target.preferred_sites.push_back(nodes[node].site);
+  }
+  target.outgoing_nodes = target.list_holders();
+  std::erase_if(target.outgoing_nodes, [&](NodeId node) { return std::ranges::count(replicas, node) > 0; });
+  target.replicas = replicas;
+  target.placement_version = get_next_version();
+}
+
 std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) const {
   std::vector<uint16_t> workers(shards.size());
   int next_worker = 0;
@@ -97,7 +125,7 @@ bool Topology::is_successor_of(const Topology& earlier) const {
     return before.name == after.name && before.site == after.site && before.membership <= after.membership;
   };
   return version > earlier.version && cluster_version >= earlier.cluster_version &&
-         compute_fingerprint() == earlier.compute_fingerprint() && shards.size() == earlier.shards.size() &&
+         compute_fingerprint() == earlier.compute_fingerprint() && shards.size() >= earlier.shards.size() &&
          std::ranges::mismatch(earlier.sites, sites).in1 == earlier.sites.end() &&
          std::ranges::mismatch(earlier.nodes, nodes, is_same_node).in1 == earlier.nodes.end();
 }

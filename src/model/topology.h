@@ -2,6 +2,7 @@
 // later ones. Sites and nodes are only appended, so an id or a name never changes its meaning.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -25,6 +26,8 @@ enum class NodeMembership : uint8_t {
   kLast = kRemoved,
 };
 
+using ReplicaNodes = std::array<NodeId, kReplicaCount>;
+
 struct Topology {
   struct Site {
     std::string name;
@@ -39,25 +42,53 @@ struct Topology {
     // "host:port". An entry for the node in a cluster file overrides them.
     std::string peer_address;
     std::string client_address;
+    // The controller moves its copies to other nodes, and it takes no arbiter's slot.
+    bool is_draining = false;
+    // It gets copies only from an operator.
+    bool is_dedicated = false;
 
     bool is_active() const { return membership == NodeMembership::kActive; }
+    bool may_be_arbiter() const { return is_active() && !is_draining; }
     bool is_removed() const { return membership == NodeMembership::kRemoved; }
     bool operator==(const Node&) const = default;
-    TIDELINE_FIELDS(name, site, membership, peer_address, client_address)
+    TIDELINE_FIELDS(name, site, membership, peer_address, client_address, is_draining, is_dedicated)
   };
   struct Shard {
-    // Nodes at three different sites. The leader prefers the first.
-    std::array<NodeId, kReplicaCount> replicas{};
+    // The desired copies, at three different sites. The first is the preferred leader. The shard's leader
+    // changes its membership until that has these copies. See Topology::set_replicas.
+    ReplicaNodes replicas{};
     // The site whose prefixes map to the shard.
     SiteId home_site = 0;
     // The sites that may store its data, in ascending order. Empty permits all, also those added later.
     std::vector<SiteId> permitted_sites;
+    // The topology version that last changed `replicas`, or 0 if none has.
+    uint64_t placement_version = 0;
+    // What `replicas` was before its first change. Only get_initial_replicas reads it.
+    ReplicaNodes initial_replicas{};
+    // The nodes that were in `replicas` and may still hold a copy. The controller clears the list once a
+    // durable membership of placement_version has exactly the desired copies.
+    std::vector<NodeId> outgoing_nodes;
+    // The sites that `init` or an operator chose, in the order of `replicas`. The controller returns to them
+    // after a repair or a drain. Empty stands for the sites of `replicas`.
+    std::vector<SiteId> preferred_sites;
+    // An operator has chosen the nodes, so balancing does not change them.
+    bool is_pinned = false;
 
+    // Returns the copies of a log that has no membership in its epochs.
+    const ReplicaNodes& get_initial_replicas() const {
+      return placement_version == 0 ? replicas : initial_replicas;
+    }
+    bool is_moving() const { return !outgoing_nodes.empty(); }
+    // Returns `replicas` and then `outgoing_nodes`: all nodes that may hold a copy.
+    std::vector<NodeId> list_holders() const;
+    bool may_hold_copy(NodeId node) const;
     bool may_use_site(SiteId site) const;
     bool operator==(const Shard&) const = default;
     void visit_fields(auto& visit) {
       for (NodeId& node : replicas) visit(node);
-      visit(home_site, permitted_sites);
+      visit(home_site, permitted_sites, placement_version, outgoing_nodes, preferred_sites, is_pinned);
+      if (placement_version == 0) return;
+      for (NodeId& node : initial_replicas) visit(node);
     }
   };
   // Partitions that start with `prefix` are hashed over `shards`.
@@ -89,6 +120,11 @@ struct Topology {
   // Returns the index of `node` in the replicas of `shard`, or -1.
   int find_replica_index(ShardId shard, NodeId node) const;
   size_t count_replicas(NodeId node) const;
+  // Returns the version that a change of this topology gets. `init` saves version 1, but a node that was
+  // rebuilt while no peer answered begins with 0.
+  uint64_t get_next_version() const { return std::max<uint64_t>(version + 1, 2); }
+  // Changes the desired copies of `shard`, as part of the change to get_next_version(). It checks nothing.
+  void set_replicas(ShardId shard, const ReplicaNodes& replicas);
   // True if `node` exists and is not removed.
   bool has_node(NodeId node) const { return node < nodes.size() && !nodes[node].is_removed(); }
   // Returns the worker of `node` for each shard: the owner of its replica, or else the preferred gateway.

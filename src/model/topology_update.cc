@@ -2,16 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "model/request_time.h"
 
 namespace tideline {
 namespace {
-
-// `init` saves version 1, but a node that was rebuilt while no peer answered begins with 0.
-constexpr uint64_t kFirstStoredVersion = 2;
 
 std::string_view get_topology_partition() {
   static const std::string partition = fmt::format("{:_<{}}", "tideline/topology", kMaxPartitionBytes + 1);
@@ -64,7 +60,7 @@ std::optional<absl::Status> TopologyUpdate::handle_row(std::string_view results)
   }
   Topology next = topology_;
   if (absl::Status status = change_(next); !status.ok() || next == topology_) return status;
-  next.version = std::max(topology_.version + 1, kFirstStoredVersion);
+  next.version = topology_.get_next_version();
   next.original_fingerprint = topology_.compute_fingerprint();
   next_row_ = encode(next);
   if (next_row_.size() > kMaxValueBytes || !next.is_successor_of(topology_) || !decode_topology(next_row_))
