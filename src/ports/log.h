@@ -99,6 +99,9 @@ class Log {
   // Starts to read synced epochs: at least one, and then up to `max_bytes`.
   virtual void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) = 0;
   virtual std::vector<LogRead> take_completed_reads() = 0;
+  // Reports the first epoch that some copy of `shard` lacks. Until the next call, the log tries to keep the
+  // epochs from `first_index` on readable, however old they get. Not durable, and cheap.
+  virtual void set_catch_up_index(ShardId /*shard*/, EpochIndex /*first_index*/) {}
 };
 
 }  // namespace tideline
