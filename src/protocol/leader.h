@@ -72,6 +72,7 @@ class Leader : private OpenRecordVisitor {
   bool has_work() const {
     return executor_.has_work() || open_attempts_.has_retries() || participant_.has_decisions();
   }
+  bool needs_epoch() const { return builder_.is_needed(); }
   // Seals the open epoch if it is due, and sends epochs. The replica may step down.
   void replicate_epochs();
   // Returns an impairment that only a leader can measure.

@@ -6,6 +6,7 @@
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
 #include "protocol/replica.h"
+#include "protocol/replica_schedule.h"
 #include "protocol/replication/arbiters.h"
 #include "protocol/restart/restart_readiness.h"
 #include "protocol/snapshot/read_server.h"
@@ -26,6 +27,7 @@ class Worker::State {
         restart_readiness(services.topology, services.node, Timeouts(services.options), services.cluster_view,
                           services.clock.now),
         piece_throttle(now),
+        schedule(services.topology.shards.size(), services.clock),
         host_(host),
         log_(log),
         worker_index_(config.worker_index),
@@ -44,10 +46,11 @@ class Worker::State {
     read_server.add_replica(shard, replica.get_applied_state(), replica.get_age_tracker(), reader,
                             replica.is_history_known());
     removed_shards.erase(shard);
+    schedule.set_replicas(replicas);
   }
 
   void remove_replica(ShardId shard) {
-    Replica* replica = replicas_by_shard_[shard];
+    Replica* replica = find_replica(shard);
     replica->stop_leading();
     submit_log_batch();
     read_server.remove_replica(shard);
@@ -55,6 +58,7 @@ class Worker::State {
     replicas_by_shard_[shard] = nullptr;
     std::erase_if(replicas, [&](const auto& entry) { return entry.get() == replica; });
     removed_shards.insert(shard);
+    schedule.set_replicas(replicas);
   }
 
   void receive_packet(NodeId sender, std::string_view packet) {
@@ -85,7 +89,10 @@ class Worker::State {
   size_t get_pending_send_count() const {
     return gateway.get_pending_count() + snapshot_gateway.get_pending_count();
   }
-  Replica* find_replica(ShardId shard) { return replicas_by_shard_[shard]; }
+  Replica* find_replica(ShardId shard) {
+    schedule.activate_replica(shard);
+    return replicas_by_shard_[shard];
+  }
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
@@ -94,16 +101,21 @@ class Worker::State {
     read_server.begin_iteration();
     const bool is_heartbeat = services.clock.now >= next_heartbeat_;
     const size_t epoch_packet_bytes = services.memory->epoch_packets.get_total_bytes();
+    // Waiting sends and snapshot reads depend on stores, whose progress is no input of a replica.
+    if (is_heartbeat || get_queued_send_count() > 0 || read_server.get_read_count() > 0)
+      schedule.activate_all_replicas();
+    schedule.poll_inactive_replicas([&](Replica& replica) {
+      return iteration_read_bytes_ < kMaxIterationReadBytes && poll_store(replica);
+    });
+    schedule.begin_iteration();
     poll_log();
     if (is_heartbeat) send_heartbeats();
     publish_positions(is_heartbeat);
-    for (const auto& replica : replicas) {
-      if (Leader* leader = replica->get_leader()) leader->run_timers();
-    }
+    schedule.visit_leaders([](Leader& leader) { leader.run_timers(); });
     do {
       execute_transactions();
       announce_stamps();
-      advance_replicas();
+      schedule.visit_replicas([](Replica& replica) { replica.advance_replica(); });
       read_server.wake_reads();
     } while (has_work());
     services.clock.request_wakeup(submit_queue_.finish_iteration());
@@ -115,7 +127,10 @@ class Worker::State {
     arrived_piece_count_ = 0;
     submit_log_batch();
     services.outbox.send_packets(host_);
-    if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) rotate_replicas();
+    // The leaders share the memory for packets, and the first takes all that is freed. So each is first in
+    // turn, for one iteration that uses some of it.
+    if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) schedule.rotate_leaders();
+    schedule.finish_iteration();
     return std::min(services.clock.next_wakeup, next_heartbeat_);
   }
 
@@ -129,6 +144,7 @@ class Worker::State {
   SnapshotGateway snapshot_gateway;
   RestartReadiness restart_readiness;
   PieceThrottle piece_throttle;
+  ReplicaSchedule schedule;
   DiskSpace disk_space = DiskSpace::kSufficient;
 
  private:
@@ -141,10 +157,9 @@ class Worker::State {
 
   void run_arrived_pieces() {
     arrived_piece_count_ = 0;
-    for (const auto& replica : replicas) {
-      if (Leader* leader = replica->get_leader(); leader != nullptr && leader->has_work())
-        leader->run_pieces();
-    }
+    schedule.visit_leaders([](Leader& leader) {
+      if (leader.has_work()) leader.run_pieces();
+    });
   }
 
   void receive_loopback_messages() {
@@ -164,6 +179,9 @@ class Worker::State {
     }
     if (is_relayed_ && envelope.get_schema().relay == Relay::kNever) return false;
     if (!services.outbox.is_for_this_worker(envelope)) return true;
+    if (const Route route = envelope.get_schema().route;
+        route != Route::kAllWorkers && route != Route::kGateway)
+      schedule.activate_replica(envelope.target);
     std::string_view fields = decoder.get_remainder();
     std::string converted_fields;
     return dispatch_message(envelope, fields, [&]<typename Message>(Message& message) {
@@ -217,17 +235,6 @@ class Worker::State {
   }
 
   bool is_shard(ShardId shard) const { return shard < replicas_by_shard_.size(); }
-  // The leaders share the memory for packets, and the first takes all that is freed. So each is first in
-  // turn, for one iteration that uses some of it.
-  void rotate_replicas() {
-    for (size_t count = 0; count < replicas.size(); ++count) {
-      if (replicas[++replica_rotation_ % replicas.size()]->get_leader() != nullptr) break;
-    }
-  }
-  void advance_replicas() {
-    for (size_t offset = 0; offset < replicas.size(); ++offset)
-      replicas[(replica_rotation_ + offset) % replicas.size()]->advance_replica();
-  }
   bool is_replica(ShardId shard, NodeId node) const {
     return is_shard(shard) && services.topology.find_replica_index(shard, node) >= 0;
   }
@@ -246,12 +253,14 @@ class Worker::State {
     for (const auto& [position, slot] : publications.entries) {
       if (!is_replica(position.shard, sender) || slot >= kVoterCount) return false;
       services.tracker.record_publication(slot, position);
+      schedule.activate_replica(position.shard);
     }
     return true;
   }
 
   bool route_message(NodeId sender, const LeaderStatus& status) {
     if (!is_replica(status.shard, sender)) return false;
+    schedule.activate_replica(status.shard);
     services.tracker.compare_watermark(status.shard, {status.term, status.term_id, status.durable_index});
     if (services.tracker.get_contradicted_shard()) return true;
     if (status.durable_index > 0)
@@ -266,6 +275,7 @@ class Worker::State {
       submit_queue_.expect_backlog();
     }
     if (!is_new_term && !status.is_handing_over) return true;
+    schedule.activate_all_replicas();
     HandoverAcknowledgement acknowledgement{status.term};
     for (const auto& replica : replicas) {
       Leader* leader = replica->get_leader();
@@ -281,11 +291,13 @@ class Worker::State {
   bool route_message(NodeId sender, const SuccessorNotice& notice) {
     if (!is_replica(notice.shard, sender) || !is_replica(notice.shard, notice.node)) return false;
     services.cluster_view.record_successor(notice, services.clock.now);
+    schedule.activate_all_replicas();
     return true;
   }
 
   bool route_message(NodeId sender, CutAnnouncement& announcement) {
     if (!is_replica(announcement.shard, sender)) return false;
+    schedule.activate_all_replicas();
     services.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
                                       announcement.is_final);
     return true;
@@ -316,6 +328,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId sender, const CancelledSends& cancelled) {
+    schedule.activate_all_replicas();
     submit_queue_.cancel_sends(sender, cancelled);
     read_server.cancel_reads(sender, cancelled);
     return true;
@@ -377,10 +390,10 @@ class Worker::State {
 
   void poll_log() {
     const LogSequence sequence = log_.get_synced_sequence();
-    for (const auto& replica : replicas) replica->on_log_synced(sequence);
+    schedule.visit_replicas([&](Replica& replica) { replica.on_log_synced(sequence); });
     arbiters_.on_log_synced(sequence);
     for (const LogRead& read : log_.take_completed_reads()) {
-      if (Replica* replica = replicas_by_shard_[read.shard]) replica->on_log_read(read);
+      if (Replica* replica = find_replica(read.shard)) replica->on_log_read(read);
     }
   }
 
@@ -408,11 +421,10 @@ class Worker::State {
 
   void publish_positions(bool repeats) {
     publications_.entries.clear();
-    for (const auto& replica : replicas) {
-      if (const std::optional<Publication> publication = replica->take_publication(repeats)) {
+    schedule.visit_replicas([&](Replica& replica) {
+      if (const std::optional<Publication> publication = replica.take_publication(repeats))
         publications_.entries.push_back(*publication);
-      }
-    }
+    });
     if (!publications_.entries.empty()) services.outbox.broadcast_message(publications_);
   }
 
@@ -429,9 +441,17 @@ class Worker::State {
 
   bool has_work() const {
     return services.outbox.has_loopback_messages() || services.tracker.has_notifications() ||
-           read_server.has_work() || std::any_of(replicas.begin(), replicas.end(), [](const auto& replica) {
-             return replica->get_leader() != nullptr && replica->get_leader()->has_work();
+           read_server.has_work() || schedule.has_replica([](const Replica& replica) {
+             return replica.get_leader() != nullptr && replica.get_leader()->has_work();
            });
+  }
+
+  // Returns true if the store had events.
+  bool poll_store(Replica& replica) {
+    if (!replica.poll_store(iteration_read_bytes_)) return false;
+    // This frees the rows that were read before the next shard takes its own.
+    if (Leader* leader = replica.get_leader()) leader->run_pieces();
+    return true;
   }
 
   // Runs transactions as far as they can go without waiting for a disk or another worker.
@@ -443,28 +463,25 @@ class Worker::State {
       services.router.release_messages();
       services.tracker.notify_waiters(services.clock.now);
       has_store_events = false;
+      schedule.activate_leaders_with_work();
       const bool may_poll_stores = iteration_read_bytes_ < kMaxIterationReadBytes;
       if (!may_poll_stores) services.clock.request_wakeup(services.clock.now);
-      for (const auto& replica : replicas) {
-        if (Leader* leader = replica->get_leader()) leader->run_pieces();
-        if (!may_poll_stores || !replica->poll_store(iteration_read_bytes_)) continue;
-        has_store_events = true;
-        // This frees the rows that were read before the next shard takes its own.
-        if (Leader* leader = replica->get_leader()) leader->run_pieces();
-      }
+      schedule.visit_replicas([&](Replica& replica) {
+        if (Leader* leader = replica.get_leader()) leader->run_pieces();
+        has_store_events |= may_poll_stores && poll_store(replica);
+      });
       read_server.run_reads();
     }
   }
 
   void submit_log_batch() {
     if (!arbiters_.has_unsubmitted_writes() &&
-        std::none_of(replicas.begin(), replicas.end(),
-                     [](const auto& replica) { return replica->get_log().has_unsubmitted_writes(); })) {
+        !schedule.has_replica([](Replica& replica) { return replica.get_log().has_unsubmitted_writes(); }))
       return;
-    }
     const LogSequence sequence = log_.submit_batch();
     arbiters_.on_batch_submitted(sequence);
-    for (const auto& replica : replicas) replica->get_log().on_batch_submitted(sequence, services.clock.now);
+    schedule.visit_replicas(
+        [&](Replica& replica) { replica.get_log().on_batch_submitted(sequence, services.clock.now); });
   }
 
   WorkerHost& host_;
@@ -477,7 +494,6 @@ class Worker::State {
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
-  size_t replica_rotation_ = 0;
   size_t arrived_piece_count_ = 0;
   uint64_t announced_stamp_clock_ = 0;
   // The results of background reads that this iteration has taken from the stores.
@@ -529,6 +545,7 @@ void Worker::set_topology(const Topology& topology) { state_->services.set_topol
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
   state_->services.cluster_view.set_links(links);
   state_->cluster_clock = clock;
+  state_->schedule.activate_all_replicas();
 }
 
 Time Worker::finish_iteration() { return state_->finish_iteration(); }
@@ -554,7 +571,10 @@ void Worker::add_replica(ReplicaDisk disk) {
   state_->add_replica(std::move(disk), start);
 }
 
-void Worker::begin_shutdown() { state_->services.is_stopping = true; }
+void Worker::begin_shutdown() {
+  state_->services.is_stopping = true;
+  state_->schedule.activate_all_replicas();
+}
 
 bool Worker::is_drained() const {
   return state_->get_pending_send_count() == 0 && state_->get_queued_send_count() == 0 &&

@@ -60,6 +60,7 @@ class EpochLog {
   bool is_vote_synced() const { return synced_vote_version_ == vote_version_; }
 
   bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }
+  bool has_unsynced_batches() const { return !batches_.empty(); }
   void on_batch_submitted(LogSequence sequence, Time now);
   void on_log_synced(LogSequence sequence);
   EpochIndex get_synced_index() const { return synced_index_; }

@@ -1,0 +1,73 @@
+#include "protocol/replica_schedule.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// The log and the store wake the worker, but do not say for which shard.
+bool awaits_disk(Replica& replica) {
+  const ReplicaState& state = replica.get_state();
+  return state.log.has_unsynced_batches() ||
+         state.applier.get_applied_index() < state.applier.get_durable_index();
+}
+
+}  // namespace
+
+void ReplicaSchedule::set_replicas(std::span<const std::unique_ptr<Replica>> replicas) {
+  shards_.clear();
+  for (const std::unique_ptr<Replica>& replica : replicas) {
+    shards_.push_back(replica->get_shard());
+    entries_[shards_.back()] = {.replica = replica.get()};
+  }
+  activate_all_replicas();
+}
+
+void ReplicaSchedule::activate_all_replicas() {
+  for (const ShardId shard : shards_) activate_replica(shard);
+}
+
+void ReplicaSchedule::activate_leaders_with_work() {
+  for (const ShardId shard : shards_) {
+    const Entry& entry = entries_[shard];
+    if (entry.remaining_iterations > 0 || !entry.was_leader) continue;
+    const Leader* leader = entry.replica->get_leader();
+    if (leader != nullptr && (leader->has_work() || leader->needs_epoch())) activate_replica(shard);
+  }
+}
+
+void ReplicaSchedule::poll_inactive_replicas(absl::FunctionRef<bool(Replica&)> has_input) {
+  for (const ShardId shard : shards_) {
+    const Entry& entry = entries_[shard];
+    if (entry.remaining_iterations == 0 && has_input(*entry.replica)) activate_replica(shard);
+  }
+}
+
+void ReplicaSchedule::begin_iteration() {
+  for (const ShardId shard : shards_) {
+    Entry& entry = entries_[shard];
+    if (entry.wakeup <= clock_.now) activate_replica(shard);
+    // An active replica requests its wakeups again.
+    if (entry.remaining_iterations > 0) entry.wakeup = Time::max();
+  }
+}
+
+void ReplicaSchedule::finish_iteration() {
+  for (const ShardId shard : shards_) {
+    Entry& entry = entries_[shard];
+    clock_.request_wakeup(entry.wakeup);
+    if (entry.remaining_iterations == 0 || --entry.remaining_iterations > 0) continue;
+    entry.was_leader = entry.replica->get_leader() != nullptr;
+    if (awaits_disk(*entry.replica)) entry.remaining_iterations = 1;
+  }
+}
+
+void ReplicaSchedule::rotate_leaders() {
+  if (shards_.empty()) return;
+  const auto next_leader = std::find_if(shards_.begin() + 1, shards_.end(), [&](ShardId shard) {
+    return entries_[shard].replica->get_leader() != nullptr;
+  });
+  std::rotate(shards_.begin(), next_leader, shards_.end());
+}
+
+}  // namespace tideline
