@@ -208,9 +208,12 @@ So few accounts were a mistake: at these rates, their lock conflicts alone make 
 | | 7 | 0 | 25; 95 | 21.9 |
 | 900,000/s, new pool, contended host | 4; 5; 7 | 83,000; 32,000; 34,000 | 38; 32; 44 at the median | 24.9; 22.9; 24.4 |
 | 250,000/s, new pool | 4; 5; 7 | 0 | 6.1-6.6; 11-12 | 40.8; 40.6; 48.6 |
+| Later, with a faster commit path, 16 million accounts and a contended host: 1,000,000/s | 5; 7 | 424,000; 4,400 | 99; 35 at the median | 21.9; 20.8 |
+| The same at 1,200,000/s: 987,000; 1,096,000; 1,071,000/s confirmed | 5; 6; 7 | Many | | 22.8; 21.6; 22.2 |
+| The same build at 250,000/s, quiet host | 5; 6; 7 | 0 | 6.4-6.6; 12-13 | 39.0; 41.4; 41.4 |
 
-Every worker reads all packets and tracks all shards' publications, so seven cost a fifth more at light load. The default of the local cluster became six, and that
-of a server one per core up to eight.
+Every worker reads all packets and tracks all shards' publications, so seven cost 6 to 20% more than five at light load. With six, one worker has three of the thirteen leaders,
+and in the replay it had a quarter of its node's work. The default of the local cluster became seven, and that of a server one per core up to eight.
 
 - **Short time slices** for the front end, the transport and the log let them preempt a worker when they wake. At 1,300,000/s offered, the transport's and the log's waits
   in run queues fell by 30 to 40%, and the median provisional latency from 42 to 28 ms. That run also had flushes under `SCHED_IDLE`, which by itself changed nothing at
@@ -231,6 +234,27 @@ of a server one per core up to eight.
 
 At 250,000/s, one worker with ticks of 2.4 ms cost 22.1 us at a median excess of 14.5 ms; two cost 33.0 at 7.4 ms, and four 37.5 at 6.2 ms. Of the last, the workers have
 23.6 us, the front end 5.4, the log 4.4 and the transport 2.9.
+
+### Cache misses of the runtime
+
+A worker now prefetches its packets, and an allocation prefetches the next block of mimalloc's free list. The second took `operator new` from 3.2 to 2.0% of the
+replay's samples at 250,000/s. On the cluster, one pair of runs could not show a gain of the two: 41.4 us with them and 38.5 without, while the unchanged emulator
+differed by 30%.
+
+## Idle replicas
+
+Each iteration visited every replica about eight times. `ReplicaSchedule` now lists those with an input, a due wakeup or an unsynced log batch. The timers needed no
+change, because a replica already requests its wakeups in every iteration; the schedule only notes whose they are. Two things have no input that names the shard: the events
+of a store, and the work that a leader gets when a dependency becomes durable. So each iteration still polls every store once, and tests two flags of every leader. While sends
+are queued or snapshot reads are open, all replicas are active as before.
+
+| One run each on 32 cores, six workers | All replicas | Active replicas |
+|---|---|---|
+| 5,000/s on 1,024 shards: cores of all workers; of the servers | 5.6; 8.4 | 2.6; 5.1 |
+| 250,000/s on 64 shards: server CPU, us | 39.5 | 41.4, within the noise above |
+
+**250,000/s on 1,024 shards still costs 70 us, or 1.7 times as much as on 64.** No shard is idle at that rate. Nearly every record has an epoch of its own, so the rest is
+the cost of epochs.
 
 ## Replaced tests of the worker assignment
 

@@ -31,10 +31,10 @@ void check_unchanged(std::string_view name, const std::optional<T>& requested, c
       fmt::format("{} of the existing cluster is {} and cannot change to {}", name, existing, *requested));
 }
 
-// A node has about one worker more than its part of the CorePartition has cores, so that none limits it. Most
+// A node has more workers than its part of the CorePartition has cores, so that none limits it. Most
 // of the memory is left to the emulator, the clients and the page cache.
 NodeResources choose_default_resources(int node_count) {
-  const int worker_threads = std::clamp(count_cores() * 15 / 16 / node_count, 1, kMaxThreadCount);
+  const int worker_threads = std::clamp(count_cores() * 9 / 8 / node_count, 1, kMaxThreadCount);
   const uint64_t memory_bytes = get_usable_memory_bytes();
   const uint64_t budget_bytes =
       std::min(memory_bytes * 3 / 8, 40 * kGibibyte) / node_count / kMebibyte * kMebibyte;
