@@ -238,6 +238,9 @@ func (d *dispatcher) handleFinalAnswer(r *request, answer *pb.Answer, now time.D
 		d.finishRequest(r, answer, nil)
 	case pb.Outcome_NOT_FOUND:
 		d.finishRequest(r, nil, r.makeInterruptionError(ErrNotFound.Error(), ErrNotFound))
+	case pb.Outcome_DENIED:
+		r.abortCount++
+		d.finishDeniedRequest(r, answer.ErrorMessage)
 	case pb.Outcome_INVALID:
 		if r.hasWrites && r.abortCount+1 < r.sendCount {
 			d.interruptRequest(r, "a send has no known outcome, and its resend is invalid: "+answer.ErrorMessage, nil)
@@ -281,13 +284,18 @@ func (d *dispatcher) handleConnectionEnd(e *endpoint, failure string, isDenied b
 		return
 	}
 	for _, r := range d.queuedRequests {
-		if r.mayHaveEffect() {
-			d.interruptRequest(r, "not authorized", nil)
-		} else {
-			d.finishRequest(r, nil, &InvalidError{"not authorized: " + failure})
-		}
+		d.finishDeniedRequest(r, failure)
 	}
 	d.queuedRequests = nil
+}
+
+func (d *dispatcher) finishDeniedRequest(r *request, cause string) {
+	message := "not authorized: " + cause
+	if r.mayHaveEffect() {
+		d.finishRequest(r, nil, r.makeInterruptionError(message, nil))
+	} else {
+		d.finishRequest(r, nil, &InvalidError{message})
+	}
 }
 
 func (d *dispatcher) scheduleResend(r *request, delay, now time.Duration) {

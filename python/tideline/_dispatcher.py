@@ -248,6 +248,11 @@ class Dispatcher:
             self._end_request(request, request.decode_conflict(answer))
         elif outcome == proto.EXPIRED:
             self._end_request(request, request.decode_expiry(answer))
+        elif outcome == proto.DENIED:
+            if request.has_writes and request.counts.abort_count + 1 < request.counts.send_count:
+                message = f"not authorized: {answer.error_message}"
+                return self._end_request(request, request.make_unknown(message))
+            self._end_denied_request(request, answer.error_message)
         elif outcome == proto.INVALID:
             # A node of another release may have accepted an earlier send.
             if request.has_writes and request.counts.abort_count + 1 < request.counts.send_count:

@@ -16,6 +16,7 @@
 #include "cli/connection_flags.h"
 #include "cli/unit_flags.h"
 #include "config/stored_config.h"
+#include "server/access/access_reload.h"
 #include "server/logging.h"
 #include "server/stop_signals.h"
 
@@ -54,10 +55,10 @@ bool has_same_placement(const ClusterConfig& left, const ClusterConfig& right) {
 
 // Returns the cluster's configuration once its placement differs from `current`, or none at a stop signal.
 std::optional<ClusterConfig> wait_for_placement_change(const ConnectionTarget& target,
-                                                       const ClusterConfig& current,
-                                                       const sigset_t& signals) {
+                                                       const ClusterConfig& current, const sigset_t& signals,
+                                                       const std::function<void()>& on_reload) {
   TopologyClient client(current, make_admin_credentials(target.tls_directory, target.identity));
-  while (poll_stop_signal(signals, kTopologyPollInterval) == 0) {
+  while (poll_stop_signal(signals, kTopologyPollInterval, on_reload) == 0) {
     const std::optional<Topology> topology = client.find_topology();
     if (!topology) continue;
     ClusterConfig config = apply_topology(*target.config, *topology);
@@ -87,8 +88,9 @@ std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& 
   return nodes;
 }
 
+// `wait_for_stop` gets null if the archiver does not serve the feed.
 void archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
-                     const std::function<void()>& wait_for_stop) {
+                     const std::function<void(archive::FeedServer*)>& wait_for_stop) {
   archive::ArchiverOptions options = flags.archiver;
   options.nodes = select_nodes(flags, client.get_config());
   options.spool_directory = flags.spool_directory;
@@ -103,7 +105,7 @@ void archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
     feed_server.emplace(client, archive, node, flags.feed_port);
     log_event("serving the feed", {{"address", feed_server->get_address()}});
   }
-  run_archiver(client, archive, options, wait_for_stop);
+  run_archiver(client, archive, options, [&] { wait_for_stop(feed_server ? &*feed_server : nullptr); });
 }
 
 void run_archiver_process(const BackupFlags& flags) {
@@ -113,11 +115,17 @@ void run_archiver_process(const BackupFlags& flags) {
   // Every thread must inherit the signal mask.
   const sigset_t signals = configure_signals();
   configure_process_logging("archiver");
-  const ConnectionTarget target = resolve_cluster(flags.connection);
+  ConnectionTarget target = resolve_cluster(flags.connection);
   for (std::optional config = fetch_cluster_config(*target.config, target.identity); config;) {
     archive::ReplicaClient client(*config, target.identity);
-    archive_cluster(flags, client, [&] {
-      config = wait_for_placement_change(target, client.get_config(), signals);
+    archive_cluster(flags, client, [&](archive::FeedServer* feed_server) {
+      const auto apply_rules = [&](const AccessRules& rules) {
+        absl::Status status = feed_server == nullptr ? absl::OkStatus() : feed_server->reload_access(rules);
+        if (status.ok()) target.config->access = rules;
+        return status;
+      };
+      config = wait_for_placement_change(target, client.get_config(), signals,
+                                         [&] { reload_access_rules(*target.config, apply_rules); });
       if (config) log_event("restarting for a new topology");
     });
   }

@@ -229,6 +229,11 @@ void RequestTracker::handle_final_answer(Request& request, const AnswerBatch& ba
       return deliver_result(request);
     case v1::EXPIRED:
       return end_request(request, Outcome::kExpired, answer.error_message);
+    case v1::DENIED:
+      if (request.has_writes && request.counts.abort_count + 1 < request.counts.send_count)
+        return end_request(request, Outcome::kUnknown,
+                           std::string(kDenialMessagePrefix).append(answer.error_message));
+      return end_denied_request(request, std::string(answer.error_message));
     case v1::INVALID:
       // A node of another release may have accepted an earlier send.
       if (request.has_writes && request.counts.abort_count + 1 < request.counts.send_count)

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "config/access_rules.h"
 #include "config/address.h"
 #include "config/config_error.h"
 #include "config/machine_limits.h"
@@ -101,6 +102,9 @@ struct ClusterConfig {
   std::vector<std::string> permitted_sites;
   // Set by apply_topology. Its ids are then those of `sites` and `nodes`.
   std::optional<Topology> stored_topology;
+  AccessRules access;
+  // The absolute path from which it was read, if any.
+  std::filesystem::path file;
 
   std::vector<std::string> get_site_names() const;
   std::vector<std::string> get_node_names() const;

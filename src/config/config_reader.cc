@@ -18,9 +18,11 @@ using Names = TableReader::Names;
 
 constexpr size_t kMaxNameBytes = 63;
 
-const Names kRootKeys = {
-    "format_version", "cluster_id", "shard_count", "leader_site", "tls_directory", "max_datagram_bytes",
-    "resources",      "protocol",   "sites",       "nodes",       "shards",        "permitted_sites"};
+const Names kRootKeys = {"format_version", "cluster_id",      "shard_count",
+                         "leader_site",    "tls_directory",   "max_datagram_bytes",
+                         "resources",      "protocol",        "sites",
+                         "nodes",          "shards",          "permitted_sites",
+                         "clients",        "revoked_serials", "require_site_prefix"};
 const Names kResourceKeys = {"worker_threads", "frontend_threads", "memory_budget", "log_retention"};
 const Names kSiteKeys = {"name", "prefixes", "followers", "round_trips", "permitted_sites"};
 const Names kNodeKeys = {"name",           "site",           "peer_address",    "peer_listen",
@@ -82,7 +84,9 @@ class ConfigReader {
         site_tables_(root_.get_tables("sites", kSiteKeys)),
         node_tables_(root_.get_tables("nodes", kNodeKeys)),
         site_names_(read_unique_names(site_tables_)),
-        node_names_(read_unique_names(node_tables_)) {}
+        node_names_(read_unique_names(node_tables_)) {
+    config_.file = std::filesystem::absolute(file);
+  }
 
   ClusterConfig read_config() && {
     root_.get_integer("format_version", kConfigFormatVersion, kConfigFormatVersion, kConfigFormatVersion);
@@ -95,6 +99,7 @@ class ConfigReader {
           root_.get_integer("max_datagram_bytes", kMinDatagramBytes, kMaxDatagramBytes);
     }
     config_.protocol = read_protocol_table(root_);
+    config_.access = read_access_rules(root_);
     read_sites();
     config_.permitted_sites = read_permitted_sites(root_);
     if (root_.has_key("leader_site")) config_.leader_site = root_.get_name_index("leader_site", site_names_);

@@ -77,6 +77,9 @@ std::string format_cluster_config(const ClusterConfig& config) {
   if (config.leader_site) text += format_entry("leader_site", config.sites[*config.leader_site].name);
   if (!config.permitted_sites.empty()) text += format_entry("permitted_sites", config.permitted_sites);
   if (!config.tls_directory.empty()) text += format_entry("tls_directory", config.tls_directory.string());
+  if (!config.access.revoked_serials.empty())
+    text += format_entry("revoked_serials", config.access.revoked_serials);
+  if (config.access.requires_site_prefix) text += "require_site_prefix = true\n";
   if (config.max_datagram_bytes) text += fmt::format("max_datagram_bytes = {}\n", *config.max_datagram_bytes);
   const NodeResources defaults = config.nodes.empty() ? NodeResources{} : config.nodes[0].resources;
   // Omitted, the thread counts and the memory budget follow the machine that reads the file.
@@ -84,6 +87,10 @@ std::string format_cluster_config(const ClusterConfig& config) {
   text += format_protocol_table(config.protocol);
   for (SiteId site = 0; site < config.sites.size(); ++site) text += format_site(config, site);
   for (const NodeConfig& node : config.nodes) text += format_node(config, node, defaults);
+  for (const Grant& grant : config.access.grants) {
+    text += "\n[[clients]]\n" + format_entry("name", grant.name) + format_entry("read", grant.read_prefixes) +
+            format_entry("write", grant.write_prefixes);
+  }
   for (const auto& [shard, replicas] : config.shard_placements) {
     std::vector<std::string> names;
     for (const NodeId node : replicas) names.push_back(config.nodes[node].name);

@@ -10,6 +10,7 @@
 namespace tideline::net {
 
 struct OpenSslDeleter {
+  void operator()(BIGNUM* handle) const { BN_free(handle); }
   void operator()(BIO* handle) const { BIO_free(handle); }
   void operator()(EVP_CIPHER_CTX* handle) const { EVP_CIPHER_CTX_free(handle); }
   void operator()(EVP_MD_CTX* handle) const { EVP_MD_CTX_free(handle); }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/pem.h>
 
+#include <set>
+
 #include "base/check.h"
 
 namespace tideline::net {
@@ -12,6 +14,27 @@ STACK_OF(X509) * get_intermediates(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
   return intermediates;
+}
+
+using SerialSet = std::set<std::string>;
+
+// Returns the index under which an X509_STORE owns its SerialSet.
+int get_revocation_index() {
+  static const int index = X509_STORE_get_ex_new_index(
+      0, nullptr, nullptr, nullptr,
+      [](void* /*parent*/, void* value, CRYPTO_EX_DATA* /*data*/, int /*index*/, long /*number*/,
+         void* /*pointer*/) { delete static_cast<SerialSet*>(value); });
+  return index;
+}
+
+// OpenSSL calls it for each certificate of a chain, and after each error.
+int check_revocation(int is_valid, X509_STORE_CTX* verifier) {
+  if (is_valid == 0) return 0;
+  const auto* serials = static_cast<const SerialSet*>(
+      X509_STORE_get_ex_data(X509_STORE_CTX_get0_store(verifier), get_revocation_index()));
+  if (!serials->contains(format_serial_number(X509_STORE_CTX_get_current_cert(verifier)))) return 1;
+  X509_STORE_CTX_set_error(verifier, X509_V_ERR_CERT_REVOKED);
+  return 0;
 }
 
 }  // namespace
@@ -35,6 +58,11 @@ absl::StatusOr<OpenSslHandle<SSL_CTX>> load_tls_context(const TlsFiles& files) {
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_error(files.private_key, take_openssl_error());
   }
+  X509_STORE* const store = SSL_CTX_get_cert_store(context.get());
+  TIDELINE_CHECK(
+      X509_STORE_set_ex_data(store, get_revocation_index(),
+                             new SerialSet(files.revoked_serials.begin(), files.revoked_serials.end())) == 1);
+  X509_STORE_set_verify_cb(store, check_revocation);
   return context;
 }
 
@@ -46,6 +74,13 @@ OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text) {
   // The end of the text is an error too.
   ERR_clear_error();
   return certificates;
+}
+
+std::string format_serial_number(const X509* certificate) {
+  const OpenSslHandle<BIGNUM> number(ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate), nullptr));
+  const OpenSslHandle<BIO> text(BIO_new(BIO_s_mem()));
+  TIDELINE_CHECK(number != nullptr && BN_print(text.get(), number.get()) == 1);
+  return take_bio_content(text.get());
 }
 
 std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain) {

@@ -16,11 +16,14 @@ constexpr size_t kMaxChainLength = 5;
 constexpr size_t kMaxChainBytes = size_t{16} << 10;
 
 // Returns a context that trusts only files.ca_certificate, which must have a certificate, and that has the
-// chain of files.certificate with its key.
+// chain of files.certificate with its key. Its verifications refuse files.revoked_serials.
 absl::StatusOr<OpenSslHandle<SSL_CTX>> load_tls_context(const TlsFiles& files);
 
 // Returns the certificates in `text`, up to the first malformed one.
 OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text);
+
+// Returns it in the form of TlsFiles::revoked_serials.
+std::string format_serial_number(const X509* certificate);
 
 // Returns the first expiry of a certificate in `chain`, since the Unix epoch.
 std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain);

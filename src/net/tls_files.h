@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 namespace tideline {
 
@@ -9,6 +11,8 @@ struct TlsFiles {
   std::filesystem::path ca_certificate;
   std::filesystem::path certificate;
   std::filesystem::path private_key;
+  // A chain with one of these serial numbers is invalid. Upper-case hexadecimal, without leading zeros.
+  std::vector<std::string> revoked_serials;
 };
 
 }  // namespace tideline

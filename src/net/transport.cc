@@ -93,7 +93,7 @@ class UdpTransport final : public Transport {
   }
 
   absl::Status start_threads() {
-    absl::StatusOr<KeyExchangeFactory> factory = make_key_exchange_factory(options_);
+    absl::StatusOr<KeyExchangeFactory> factory = make_key_exchange_factory(options_, options_.tls);
     if (!factory.ok()) return factory.status();
     make_key_exchange_ = *std::move(factory);
     create_links();
@@ -112,6 +112,16 @@ class UdpTransport final : public Transport {
     const std::unique_lock lock(socket_mutex_, std::try_to_lock);
     // The next poll is soon, so the thread need not learn of the deadline.
     if (lock.owns_lock()) send_frames();
+  }
+
+  absl::Status reload_certificates(const TlsFiles& files) override {
+    const std::lock_guard lock(mutex_);
+    absl::StatusOr<KeyExchangeFactory> factory = make_key_exchange_factory(options_, files);
+    if (!factory.ok()) return factory.status();
+    reloaded_factory_ = *std::move(factory);
+    has_update_ = true;
+    wake_thread();
+    return absl::OkStatus();
   }
 
   void update_cluster(std::vector<TransportNode> nodes, ClusterVersion active_version) override {
@@ -162,6 +172,8 @@ class UdpTransport final : public Transport {
   void apply_update() {
     const std::lock_guard lock(mutex_);
     has_update_ = false;
+    if (reloaded_factory_) apply_certificates();
+    if (!update_) return;
     ClusterUpdate update = std::exchange(update_, std::nullopt).value();
     for (size_t peer = 0; peer < links_.size(); ++peer) {
       // This ends the session of a removed node.
@@ -171,6 +183,14 @@ class UdpTransport final : public Transport {
     options_.versions.active = update.active_version;
     destinations_ = addresses_;
     create_links();
+  }
+
+  void apply_certificates() {
+    make_key_exchange_ = std::exchange(reloaded_factory_, nullptr);
+    const std::unique_ptr<KeyExchange> exchange = make_key_exchange_(options_.node, /*is_initiator=*/true);
+    for (const std::unique_ptr<PeerLink>& link : links_) {
+      if (link) link->apply_certificates(*exchange);
+    }
   }
 
   PeerLink* find_link(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
@@ -316,6 +336,7 @@ class UdpTransport final : public Transport {
   std::vector<SocketAddress> addresses_;
   std::vector<PeerStatistics> statistics_;
   std::optional<ClusterUpdate> update_;
+  KeyExchangeFactory reloaded_factory_;
   bool is_stopping_ = false;
 
   std::jthread resolver_thread_;

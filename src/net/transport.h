@@ -119,9 +119,9 @@ struct PeerStatistics {
   std::string refusal_cause;
 };
 
-// All methods are thread-safe, and all but flush_frames and update_cluster may be called from the callbacks.
-// The destructor stops the transport's thread, so neither function of create_transport is called after it
-// returns.
+// All methods are thread-safe, and all but flush_frames, update_cluster and reload_certificates may be called
+// from the callbacks. The destructor stops the transport's thread, so neither function of create_transport is
+// called after it returns.
 class Transport {
  public:
   // Runs on the transport's only thread and must not block. It may move from the frames.
@@ -146,6 +146,9 @@ class Transport {
   // Replaces TransportOptions::nodes, of which `nodes` keeps all ids and names, and the active version. Later
   // frames may be for the new nodes. It resolves their host names, so the callbacks must not call it.
   virtual void update_cluster(std::vector<TransportNode> nodes, ClusterVersion active_version) = 0;
+  // Uses `files` for all further handshakes, and ends the sessions of the peers that they do not accept. If
+  // they are unusable, nothing changes.
+  virtual absl::Status reload_certificates(const TlsFiles& files) = 0;
   // Indexed by NodeId.
   virtual std::vector<PeerStatistics> get_statistics() const = 0;
 };

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/descriptor_limit.h"
+#include "server/access/access_reload.h"
 #include "server/frontend/frontend.h"
 #include "server/logging.h"
 #include "server/monitoring/metrics.h"
@@ -41,6 +42,12 @@ class NodeServer final : public Server {
   ~NodeServer() override {
     monitor_.stop_monitoring();
     runtime_.drain_and_stop_workers();
+  }
+
+  absl::Status reload_access(const AccessRules& rules) override {
+    const absl::Status status = frontend_.get_authorizer().reload_policy(
+        rules, [this](const TlsFiles& files) { return runtime_.reload_certificates(files); });
+    return status.ok() ? monitor_.read_certificate_expiry() : status;
   }
 
   void delay_stop(absl::FunctionRef<bool(Duration)> wait_for_cancellation) override {
@@ -104,10 +111,14 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
     return server.status();
   }
 
-  const int signal_number = wait_for_stop_signal(signals);
+  const auto reload_access = [&] {
+    reload_access_rules(config, [&](const AccessRules& rules) { return (*server)->reload_access(rules); });
+  };
+  const int signal_number = wait_for_stop_signal(signals, reload_access);
   // SIGINT skips the delay, or ends it.
   if (signal_number == SIGTERM)
-    (*server)->delay_stop([&](Duration timeout) { return poll_stop_signal(signals, timeout) == SIGINT; });
+    (*server)->delay_stop(
+        [&](Duration timeout) { return poll_stop_signal(signals, timeout, reload_access) == SIGINT; });
   log_event("stopping", {{"signal", sigabbrev_np(signal_number)}});
   server->reset();
   log_event("stopped");

@@ -33,6 +33,9 @@ class Server {
   // threads. It takes about ServerLimits::drain_timeout at most, even if every other node is down.
   virtual ~Server() = default;
 
+  // Reads the certificates again, and applies them and `rules`, also to open connections. If either is
+  // invalid, nothing changes.
+  virtual absl::Status reload_access(const AccessRules& rules) = 0;
   // See delay_stop_while_needed.
   virtual void delay_stop(absl::FunctionRef<bool(Duration)> wait_for_cancellation) = 0;
 };

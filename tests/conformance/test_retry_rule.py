@@ -203,6 +203,17 @@ def test_denied_request_is_invalid_only_if_no_send_can_commit(client, start_node
     assert lost_call.wait_for_result().outcome == "unknown"
 
 
+def test_denied_send_is_invalid_only_if_no_send_can_commit(client, start_node):
+    denial = [proto.Answer(outcome=proto.DENIED, error_message="no grant")]
+    scripts = iter([denial, denial, [proto.Answer(outcome=proto.UNKNOWN)], denial])
+    node = start_node(lambda send: next(scripts))
+    client.connect(node)
+    results = [client.execute(DEPOSIT), client.execute(DEPOSIT, request_id="order-1"), client.execute(DEPOSIT)]
+    assert [result.outcome for result in results] == ["invalid", "unknown", "unknown"]
+    assert all("no grant" in result.message for result in results)
+    assert len(node.sends) == 4
+
+
 def test_oversized_request_is_invalid_without_a_send(client, start_node):
     node = start_node()
     client.connect(node)

@@ -109,7 +109,8 @@ TEST(MalformedInputTest, SessionSurvivesMutatedDatagrams) {
   std::mt19937 random(1);
   PeerStatistics statistics;
   DiscardingSink sink;
-  const KeyExchangeFactory factory = make_key_exchange_factory(pair.get_options(0)).value();
+  const KeyExchangeFactory factory =
+      make_key_exchange_factory(pair.get_options(0), pair.get_options(0).tls).value();
   for (int round = 0; round < 100; ++round) {
     Session session(pair.get_options(0), 1, {0, make_checksum_protection(), make_checksum_protection()},
                     statistics);

@@ -422,11 +422,12 @@ TEST_P(CertificateCheckTest, RefusesCertificateOfOtherNode) {
 TEST_F(HandshakeTest, RejectsUnusableTlsFilesAtStart) {
   TransportOptions& options = get_options(0);
   options.tls = make_tls_files("authority", {CertificateRole::kAdmin, "east"});
-  EXPECT_THAT(make_key_exchange_factory(options).status(), HasErrorText("names admin \"east\""));
+  EXPECT_THAT(make_key_exchange_factory(options, options.tls).status(), HasErrorText("names admin \"east\""));
   options.tls->private_key = make_tls_files("authority", {CertificateRole::kNode, "west"}).private_key;
-  EXPECT_THAT(make_key_exchange_factory(options).status(), HasErrorText("node-west.key"));
+  EXPECT_THAT(make_key_exchange_factory(options, options.tls).status(), HasErrorText("node-west.key"));
   options.tls->ca_certificate = directory_.get_path() / "missing.crt";
-  EXPECT_THAT(make_key_exchange_factory(options).status(), HasErrorText("missing.crt: No such file"));
+  EXPECT_THAT(make_key_exchange_factory(options, options.tls).status(),
+              HasErrorText("missing.crt: No such file"));
 }
 
 }  // namespace

@@ -74,7 +74,9 @@ TEST_F(NodeOperationTest, OrdinarySignalsDoNotStopANode) {
   const pid_t pid = cluster_->find_node_pid(kVirginia).value();
   for (const int signal_number : {SIGPIPE, SIGXFSZ, SIGHUP, SIGUSR1, SIGUSR2, SIGALRM})
     kill(pid, signal_number);
-  for (const std::string name : {"HUP", "USR1", "USR2", "ALRM"}) {
+  wait_until("the node reloads",
+             [&] { return read_log(kVirginia).find("access reloaded") != std::string::npos; });
+  for (const std::string name : {"USR1", "USR2", "ALRM"}) {
     wait_until("the node logs SIG" + name, [&] {
       return read_log(kVirginia).find("event=\"signal ignored\" signal=" + name) != std::string::npos;
     });

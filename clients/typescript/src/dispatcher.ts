@@ -112,10 +112,13 @@ export class Dispatcher {
     for (const request of endpoint.sends.values()) this.#scheduleResend(request, 0, now);
     this.endpointSet.closeConnection(endpoint, failure, now);
     if (!isDenied || endpoint !== this.endpointSet.current) return;
-    for (const request of this.#queuedRequests) {
-      if (request.mayHaveEffect()) this.interruptRequest(request, "not authorized");
-      else this.#finishRequest(request, { outcome: "invalid", message: `not authorized: ${failure}` });
-    }
+    for (const request of this.#queuedRequests) this.#finishDeniedRequest(request, failure);
+  }
+
+  #finishDeniedRequest(request: Request, cause: string): void {
+    const message = `not authorized: ${cause}`;
+    if (request.mayHaveEffect()) this.#finishRequest(request, request.makeInterruption(message));
+    else this.#finishRequest(request, { outcome: "invalid", message });
   }
 
   /** Ends `request` as aborted or unknown. */
@@ -218,6 +221,9 @@ export class Dispatcher {
       this.#finishRequest(request, decodeAnswer(answer, request));
     } else if (outcome === Outcome.NOT_FOUND) {
       this.#finishRequest(request, request.makeInterruption("no outcome is stored under the request id"));
+    } else if (outcome === Outcome.DENIED) {
+      request.abortCount++;
+      this.#finishDeniedRequest(request, errorMessage);
     } else if (outcome !== Outcome.INVALID) {
       this.#handleFailedSend(request, answer, now);
     } else if (request.hasWrites && request.abortCount + 1 < request.sendCount) {

@@ -36,6 +36,7 @@ CAUSE_WRITE_MEMORY: Cause
 CHECK_FAILED: RejectReason
 COMMITTED: Outcome
 CONFLICT: AbortReason
+DENIED: Outcome
 DESCRIPTOR: _descriptor.FileDescriptor
 DIVISION_BY_ZERO: RejectReason
 EXPIRED: Outcome

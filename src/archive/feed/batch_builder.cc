@@ -25,10 +25,11 @@ void encode_change(const Change& change, v1::FeedChange& message) {
 
 }  // namespace
 
-BatchBuilder::BatchBuilder(const v1::FeedRequest& request, const TokenCodec& token_codec,
-                           uint64_t after_clock, uint64_t end_clock,
+BatchBuilder::BatchBuilder(const v1::FeedRequest& request, const Permissions* permissions,
+                           const TokenCodec& token_codec, uint64_t after_clock, uint64_t end_clock,
                            std::function<void(const v1::FeedBatch&)> send_batch)
     : request_(request),
+      permissions_(permissions),
       token_codec_(token_codec),
       cursor_clock_(after_clock),
       end_clock_(end_clock),
@@ -80,6 +81,7 @@ void BatchBuilder::add_transaction(const FeedTransaction& transaction) {
     return change.partition.starts_with(request_.partition_prefix());
   })));
   for (const Change& change : changes_) {
+    if (permissions_ != nullptr && !permissions_->may_read(change.partition)) continue;
     v1::FeedChange& change_message = *message.add_changes();
     encode_change(change, change_message);
     change_message.set_is_foreign(!is_selected(change));

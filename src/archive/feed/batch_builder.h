@@ -5,16 +5,18 @@
 
 #include "archive/feed/transaction.h"
 #include "model/token.h"
+#include "server/access/permissions.h"
 #include "tideline/v1/feed.pb.h"
 
 namespace tideline::archive {
 
 class BatchBuilder {
  public:
-  // It sends the transactions of `request` above `after_clock` and up to `end_clock`. `request` must outlive
-  // it.
-  BatchBuilder(const v1::FeedRequest& request, const TokenCodec& token_codec, uint64_t after_clock,
-               uint64_t end_clock, std::function<void(const v1::FeedBatch&)> send_batch);
+  // It sends the transactions of `request` above `after_clock` and up to `end_clock`. It omits the changes
+  // that `permissions` may not read, unless that is null. Both must outlive it.
+  BatchBuilder(const v1::FeedRequest& request, const Permissions* permissions, const TokenCodec& token_codec,
+               uint64_t after_clock, uint64_t end_clock,
+               std::function<void(const v1::FeedBatch&)> send_batch);
 
   // Every selected transaction up to this clock has been sent.
   uint64_t get_cursor_clock() const { return cursor_clock_; }
@@ -30,6 +32,7 @@ class BatchBuilder {
   void add_transaction(const FeedTransaction& transaction);
 
   const v1::FeedRequest& request_;
+  const Permissions* const permissions_;
   const TokenCodec token_codec_;
   uint64_t cursor_clock_;
   const uint64_t end_clock_;

@@ -28,7 +28,8 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, NodeId nod
   grpc::ServerBuilder builder;
   int bound_port = 0;
   builder.AddListeningPort(
-      listen_address, get_value_or_throw(authorizer_.make_credentials(find_node_tls_files(config, node))),
+      listen_address,
+      get_value_or_throw(authorizer_.make_credentials(config, find_node_tls_files(config, node))),
       &bound_port);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
@@ -57,6 +58,10 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, NodeId nod
                   service_.release_idle_feed();
                   return FeedDirectory::kAnnouncementInterval;
                 });
+}
+
+absl::Status FeedServer::reload_access(const AccessRules& rules) {
+  return authorizer_.reload_policy(rules, [](const TlsFiles& /*files*/) { return absl::OkStatus(); });
 }
 
 FeedServer::~FeedServer() { server_->Shutdown(std::chrono::system_clock::now()); }

@@ -15,6 +15,8 @@ class FeedServer {
   ~FeedServer();
 
   const std::string& get_address() const { return address_; }
+  // See Server::reload_access.
+  absl::Status reload_access(const AccessRules& rules);
 
  private:
   Authorizer authorizer_;

@@ -42,14 +42,16 @@ class FeedService::Stream {
         request_(request),
         writer_(writer),
         token_codec_(service.sources_.client.get_config().cluster_id),
-        access_(service.authorizer_.check_caller(context, CertificateRole::kClient)) {}
+        access_(service.authorizer_.check_reader(context, CertificateRole::kClient,
+                                                 request.partition_prefix())) {}
 
   void send_batches() {
     check_request();
     const std::optional<uint64_t> start_clock = decode_cursor("cursor", request_.cursor());
     const std::optional<uint64_t> end_clock = decode_cursor("end_cursor", request_.end_cursor());
     live_feed_ = service_.acquire_live_feed();
-    builder_.emplace(request_, token_codec_, start_clock ? *start_clock : find_start_clock(),
+    builder_.emplace(request_, access_.permissions.get(), token_codec_,
+                     start_clock ? *start_clock : find_start_clock(),
                      end_clock                  ? *end_clock
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
@@ -105,6 +107,9 @@ class FeedService::Stream {
   void send_batch(const v1::FeedBatch& batch) {
     if (access_.has_expired())
       throw StreamError(grpc::UNAUTHENTICATED, "the caller's certificate has expired");
+    // The consumer repeats the call from its cursor.
+    if (!service_.authorizer_.is_current(access_))
+      throw StreamError(grpc::UNAVAILABLE, "the archiver has reloaded its grants and certificates");
     if (!writer_.Write(batch)) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
     last_send_time_ = read_monotonic_clock();
   }

@@ -233,9 +233,17 @@ std::optional<SessionKeys> Handshaker::complete_exchange(KeyExchange& key_exchan
   challenge_ = generate_nonce();
   unconfirmed_finish_.reset();
   const auto session_id = static_cast<uint32_t>(message.initiator_nonce ^ message.responder_nonce);
-  return SessionKeys{session_id, *std::move(sending), *std::move(receiving),
+  return SessionKeys{session_id,
+                     *std::move(sending),
+                     *std::move(receiving),
                      key_exchange.get_expiry_time(now),
-                     std::min(message.versions.newest, options_.versions.newest)};
+                     std::min(message.versions.newest, options_.versions.newest),
+                     key_exchange.get_peer_chain()};
+}
+
+void Handshaker::discard_exchanges() {
+  initiated_.reset();
+  answered_.clear();
 }
 
 void Handshaker::refuse_message(const HandshakeMessage& message, const absl::Status& cause, Time now) {

@@ -46,6 +46,8 @@ class Handshaker {
   // Initiates while `needs_session`, and repeats the finish message until `is_session_confirmed`. Returns the
   // time of the next call.
   Time write_datagrams(bool needs_session, bool is_session_confirmed, Time now, DatagramSink& sink);
+  // Forgets the exchanges in progress, whose certificates are outdated.
+  void discard_exchanges();
 
  private:
   struct Attempt {

@@ -47,6 +47,8 @@ class PlainKeyExchange final : public KeyExchange {
     return make_checksum_protection();
   }
   Time get_expiry_time(Time /*now*/) const override { return Time::max(); }
+  std::string get_peer_chain() const override { return {}; }
+  absl::Status verify_peer_chain(std::string_view /*chain*/) const override { return absl::OkStatus(); }
 };
 
 class TlsKeyExchange final : public KeyExchange {
@@ -105,6 +107,20 @@ class TlsKeyExchange final : public KeyExchange {
     return remaining_time < std::chrono::years(100) ? now + remaining_time : Time::max();
   }
 
+  std::string get_peer_chain() const override {
+    const STACK_OF(X509)* const chain = SSL_get0_verified_chain(connection_.get());
+    const OpenSslHandle<BIO> text(BIO_new(BIO_s_mem()));
+    for (int index = 0; index < sk_X509_num(chain); ++index)
+      TIDELINE_CHECK(PEM_write_bio_X509(text.get(), sk_X509_value(chain, index)) == 1);
+    return take_bio_content(text.get());
+  }
+
+  absl::Status verify_peer_chain(std::string_view text) const override {
+    const auto chain = parse_pem_certificates(text);
+    return verify_chain(SSL_get_SSL_CTX(connection_.get()), sk_X509_value(chain.get(), 0), chain.get())
+        .status;
+  }
+
  private:
   OpenSslHandle<SSL> connection_;
   std::string peer_name_;
@@ -112,11 +128,11 @@ class TlsKeyExchange final : public KeyExchange {
 
 }  // namespace
 
-absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options) {
-  if (!options.tls)
-    return KeyExchangeFactory([](NodeId, bool) { return std::make_unique<PlainKeyExchange>(); });
+absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options,
+                                                             const std::optional<TlsFiles>& tls) {
+  if (!tls) return KeyExchangeFactory([](NodeId, bool) { return std::make_unique<PlainKeyExchange>(); });
 
-  auto loaded_context = load_tls_context(*options.tls);
+  auto loaded_context = load_tls_context(*tls);
   if (!loaded_context.ok()) return loaded_context.status();
   const std::shared_ptr<SSL_CTX> context = *std::move(loaded_context);
   SSL_CTX_set_max_cert_list(context.get(), kMaxChainBytes);
@@ -130,8 +146,8 @@ absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOpti
   const absl::Status status =
       check_node_certificate(SSL_CTX_get0_certificate(context.get()), options.nodes[options.node].name);
   if (!status.ok()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "cannot use TLS file {}: {}", options.tls->certificate.string(), std::string(status.message())));
+    return absl::FailedPreconditionError(
+        fmt::format("cannot use TLS file {}: {}", tls->certificate.string(), std::string(status.message())));
   }
   return KeyExchangeFactory([context, &options](NodeId peer, bool is_initiator) {
     return std::make_unique<TlsKeyExchange>(context.get(), options.nodes[peer].name, is_initiator);

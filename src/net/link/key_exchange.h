@@ -27,13 +27,18 @@ class KeyExchange {
   virtual absl::StatusOr<std::unique_ptr<Protection>> make_protection(std::string_view context) = 0;
   // After make_protection: returns when the first certificate of the peer's chain expires, or Time::max().
   virtual Time get_expiry_time(Time now) const = 0;
+  // After make_protection: returns the peer's certificates as PEM, or an empty string without TLS.
+  virtual std::string get_peer_chain() const = 0;
+  // Verifies the result of another exchange's get_peer_chain against the authorities of this one.
+  virtual absl::Status verify_peer_chain(std::string_view chain) const = 0;
 };
 
 using KeyExchangeFactory = std::function<std::unique_ptr<KeyExchange>(NodeId peer, bool is_initiator)>;
 
-// With options.tls, the exchange is mutual TLS 1.3, and the keys come from its exporter. Otherwise the
+// With `tls`, the exchange is mutual TLS 1.3, and the keys come from its exporter. Otherwise the
 // flights are empty, and datagrams have checksums. Fails if the TLS files are unusable for this node.
 // `options` must outlive the result.
-absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options);
+absl::StatusOr<KeyExchangeFactory> make_key_exchange_factory(const TransportOptions& options,
+                                                             const std::optional<TlsFiles>& tls);
 
 }  // namespace tideline::net

@@ -68,6 +68,7 @@ void PeerLink::record_send_error(const SocketAddress& address, int error, Time n
 
 void PeerLink::start_session(SessionKeys keys) {
   session_expiry_time_ = keys.expiry_time;
+  session_peer_chain_ = std::move(keys.peer_chain);
   statistics_.negotiated_version = keys.version;
   statistics_.datagram_bytes = kBaseDatagramBytes;
   session_.emplace(options_, peer_, std::move(keys), statistics_);
@@ -85,6 +86,21 @@ void PeerLink::end_unusable_session(Time now) {
   } else if (session_->is_confirmed() || !session_->is_unresponsive()) {
     return;
   }
+  end_session();
+}
+
+void PeerLink::apply_certificates(const KeyExchange& exchange) {
+  handshaker_.discard_exchanges();
+  next_write_time_ = Time::min();
+  if (!session_) return;
+  const absl::Status status = exchange.verify_peer_chain(session_peer_chain_);
+  if (status.ok()) return;
+  spdlog::warn("the session with peer {} ends: {}", options_.nodes[peer_].name,
+               std::string(status.message()));
+  end_session();
+}
+
+void PeerLink::end_session() {
   session_.reset();
   statistics_.is_connected = false;
   statistics_.queued_bytes = 0;

@@ -25,6 +25,8 @@ class PeerLink {
   Time write_datagrams(Time now, DatagramSink& sink);
   // The kernel refused a datagram for the peer at `address`, with the errno value `error`.
   void record_send_error(const SocketAddress& address, int error, Time now);
+  // Ends the session unless `exchange`, which has the reloaded certificates, accepts the peer's.
+  void apply_certificates(const KeyExchange& exchange);
   const PeerStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -35,6 +37,7 @@ class PeerLink {
 
   void start_session(SessionKeys keys);
   void end_unusable_session(Time now);
+  void end_session();
   Time write_session_datagrams(Time now, DatagramSink& sink);
   OutgoingFrame take_waiting_frame();
   void update_connection_state();
@@ -46,6 +49,7 @@ class PeerLink {
   std::optional<Session> session_;
   // When the certificate chain that the peer showed for session_ expires.
   Time session_expiry_time_ = Time::max();
+  std::string session_peer_chain_;
   std::deque<WaitingFrame> waiting_frames_;
   std::array<size_t, kLaneCount> waiting_bytes_{};
   // The peer sent a datagram of another session while it was unresponsive in this one.

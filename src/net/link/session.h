@@ -19,6 +19,8 @@ struct SessionKeys {
   Time expiry_time = Time::max();
   // See PeerStatistics::negotiated_version.
   ClusterVersion version = 0;
+  // See KeyExchange::get_peer_chain.
+  std::string peer_chain;
 };
 
 class Session {

@@ -44,8 +44,6 @@ void put_result(auto& fields, const OperationResult& result) {
 void put_outcome(auto& fields, const Verdict& verdict) {
   fields.put_unsigned(v1::Answer::kOutcomeFieldNumber,
                       static_cast<int>(verdict.outcome) + (verdict.outcome > Outcome::kIdConflict ? 2 : 1));
-  if (verdict.outcome == Outcome::kCommitted && verdict.results == kExpiredResults)
-    fields.put_unsigned(v1::Answer::kResultsExpiredFieldNumber, 1);
   if (verdict.outcome == Outcome::kExpired)
     fields.put_bytes(v1::Answer::kErrorMessageFieldNumber, kExpiryMessage);
   if (verdict.outcome != Outcome::kRejected) return;
@@ -60,6 +58,7 @@ void AnswerEncoder::put_commit(auto& fields) const {
     fields.put_sized_message(v1::Answer::kResultsFieldNumber, result_sizes_[index],
                              [&](auto& result_fields) { put_result(result_fields, results_[index]); });
   }
+  fields.put_nonzero(v1::Answer::kResultsExpiredFieldNumber, lacks_results_);
   if (!stamp_.empty()) fields.put_bytes(v1::Answer::kStampFieldNumber, stamp_);
 }
 
@@ -89,7 +88,7 @@ void AnswerEncoder::put_page(auto& fields) const {
 void AnswerEncoder::put_fields(auto& fields) const {
   fields.put_nonzero(v1::Answer::kTagFieldNumber, tag_);
   if (answer_ == nullptr) {
-    fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, v1::INVALID);
+    fields.put_unsigned(v1::Answer::kOutcomeFieldNumber, is_denied_ ? v1::DENIED : v1::INVALID);
     fields.put_bytes(v1::Answer::kErrorMessageFieldNumber, error_message_);
     return;
   }
@@ -129,7 +128,7 @@ void AnswerEncoder::put_fields(auto& fields) const {
   if (answer_->clock != 0) fields.put_bytes(v1::Answer::kTokenFieldNumber, {token_.data(), token_.size()});
 }
 
-void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, std::optional<PageKind> page_kind) {
+void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, AnswerForm form) {
   tag_ = tag;
   answer_ = &answer;
   results_.clear();
@@ -138,14 +137,16 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, std::optional
   Verdict verdict = answer.verdict;
   while (verdict.outcome == Outcome::kIdConflict) verdict = get_stored_verdict(verdict);
   if (answer.clock != 0) token_ = token_codec_.encode_token(answer.clock);
-  page_kind_ = verdict.outcome == Outcome::kSnapshot ? page_kind : std::nullopt;
+  page_kind_ = verdict.outcome == Outcome::kSnapshot ? form.page_kind : std::nullopt;
+  lacks_results_ = verdict.results == kExpiredResults || (form.withholds_results && !verdict.results.empty());
   if (page_kind_) {
     page_ = {};
     if (page_kind_ != PageKind::kNone) TIDELINE_CHECK(Decoder(verdict.results).read(page_));
     page_size_ = rpc::get_message_size([&](auto& fields) { put_page(fields); });
   } else if (verdict.outcome == Outcome::kCommitted || verdict.outcome == Outcome::kSnapshot) {
     if (answer.is_final && verdict.stamp.clock != 0) append_stamp(stamp_, verdict.stamp);
-    if (!verdict.results.empty()) TIDELINE_CHECK(decode_results(verdict.results, results_));
+    if (!verdict.results.empty() && !lacks_results_)
+      TIDELINE_CHECK(decode_results(verdict.results, results_));
   }
   for (const OperationResult& result : results_) {
     result_sizes_.push_back(rpc::get_message_size([&](auto& fields) { put_result(fields, result); }));
@@ -156,6 +157,7 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, std::optional
 void AnswerEncoder::set_invalid_answer(uint64_t tag, const absl::Status& cause) {
   tag_ = tag;
   answer_ = nullptr;
+  is_denied_ = absl::IsPermissionDenied(cause);
   error_message_ = {cause.message().data(), cause.message().size()};
   size_ = rpc::get_message_size([&](auto& fields) { put_fields(fields); });
 }

@@ -14,14 +14,21 @@
 
 namespace tideline {
 
+struct AnswerForm {
+  // Set if the transaction had no operations, so that a snapshot is answered with a v1::Page.
+  std::optional<PageKind> page_kind;
+  // The results of a commit are reported like those whose retention has ended.
+  bool withholds_results = false;
+};
+
 // Holds one answer at a time. The argument of a setter must stay valid until the last write_message.
 class AnswerEncoder {
  public:
   AnswerEncoder(const TokenCodec& token_codec, size_t shard_count)
       : token_codec_(token_codec), shard_count_(shard_count) {}
 
-  // `page_kind` is set if the transaction had no operations, so that a snapshot is answered with a v1::Page.
-  void set_answer(uint64_t tag, const Answer& answer, std::optional<PageKind> page_kind = {});
+  void set_answer(uint64_t tag, const Answer& answer, AnswerForm form = {});
+  // The outcome is DENIED if `cause` is PermissionDenied, and otherwise INVALID.
   void set_invalid_answer(uint64_t tag, const absl::Status& cause);
 
   bool is_final() const { return answer_ == nullptr || answer_->is_final; }
@@ -40,6 +47,8 @@ class AnswerEncoder {
   // Null if the transaction is invalid.
   const Answer* answer_ = nullptr;
   std::string_view error_message_;
+  bool is_denied_ = false;
+  bool lacks_results_ = false;
   std::vector<OperationResult> results_;
   // The size of the v1::Result of each element of `results_`.
   std::vector<size_t> result_sizes_;

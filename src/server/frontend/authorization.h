@@ -1,43 +1,78 @@
 // Decides what the certificate of a caller allows, and until when.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_context.h>
 
+#include <atomic>
 #include <mutex>
 
-#include "net/certificates.h"
-#include "net/tls_context.h"
+#include "server/access/audit_log.h"
+#include "server/access/permissions.h"
 
 namespace tideline {
+
+class AccessPolicy;
+class ReloadableCredentials;
+struct ClusterConfig;
 
 struct CallerAccess {
   grpc::Status status;
   // When the first certificate of the caller's chain expires, since the Unix epoch.
   std::chrono::seconds expiry = std::chrono::seconds::max();
+  // Null if the caller may use all partitions.
+  std::shared_ptr<const Permissions> permissions;
+  // As by format_identity, or empty without TLS.
+  std::string caller;
+  // The number of loads before the check.
+  uint64_t policy_version = 0;
 
   bool has_expired() const;
+  bool may_read(std::string_view prefix) const { return !permissions || permissions->may_read(prefix); }
 };
 
+// All methods but make_credentials are thread-safe.
 class Authorizer {
  public:
   // Returns the credentials of a server whose callers this object checks. Without `files`, callers have no
   // identities, and every call is permitted.
   absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
-      const std::optional<TlsFiles>& files);
+      const ClusterConfig& config, const std::optional<TlsFiles>& files);
+  // Reads the certificates again, and applies them and `rules` to all further checks. If they are invalid or
+  // `reload_others` fails, nothing changes.
+  absl::Status reload_policy(const AccessRules& rules,
+                             absl::FunctionRef<absl::Status(const TlsFiles&)> reload_others);
 
-  // Fails with PERMISSION_DENIED unless the caller's certificate has `role` or the role admin, and with
-  // UNAUTHENTICATED once its chain has expired, which the handshake checks only once. Thread-safe.
+  // Fails with PERMISSION_DENIED unless the caller's certificate has `role` or the role admin, and its name
+  // has a grant if any name has. Fails with UNAUTHENTICATED if its chain has expired or is no longer trusted,
+  // which the handshake checks only once.
   CallerAccess check_caller(const grpc::ServerContext& context, CertificateRole role);
+  // These also fail unless the caller may read, or write, all partitions with `prefix`.
+  CallerAccess check_reader(const grpc::ServerContext& context, CertificateRole role,
+                            std::string_view prefix);
+  CallerAccess check_writer(const grpc::ServerContext& context, CertificateRole role,
+                            std::string_view prefix);
+  // False if a call that lasts must repeat its check.
+  bool is_current(const CallerAccess& access) const {
+    return access.policy_version == policy_version_ && !access.has_expired();
+  }
+
+  // Logs at most one denial of `caller` per minute.
+  void record_denial(const std::string& caller, const grpc::ServerContext& context, const std::string& cause);
 
  private:
-  CallerAccess check_chain(const grpc::AuthContext& auth_context);
+  void set_policy(std::shared_ptr<AccessPolicy> policy);
+  void deny_unless_ok(const absl::Status& status, const grpc::ServerContext& context, CallerAccess& access);
 
-  net::OpenSslHandle<SSL_CTX> tls_context_;
+  std::optional<TlsFiles> files_;
+  std::vector<std::string> site_prefixes_;
+  std::shared_ptr<ReloadableCredentials> credentials_;
+  // Guards `policy_`, and changes of `policy_version_`.
   std::mutex mutex_;
-  // By the PEM text of a verified chain. A verification costs as much as many calls.
-  absl::flat_hash_map<std::string, std::chrono::seconds> expiries_;
+  std::shared_ptr<AccessPolicy> policy_;
+  std::atomic<uint64_t> policy_version_ = 0;
+  RepeatFilter denial_filter_;
 };
 
 }  // namespace tideline

@@ -90,6 +90,22 @@ grpc::Status Call::check_transaction_access() {
   return status.ok() ? check_serving(runtime) : status;
 }
 
+const grpc::Status& Call::refresh_access() {
+  Authorizer& authorizer = environment_.services.authorizer;
+  if (access_.status.ok() && !authorizer.is_current(access_))
+    access_ = authorizer.check_caller(context_, CertificateRole::kClient);
+  return access_.status;
+}
+
+absl::Status Call::check_permissions(const Transaction& transaction) {
+  if (!access_.status.ok()) return absl::PermissionDeniedError(access_.status.error_message());
+  if (access_.permissions == nullptr) return absl::OkStatus();
+  absl::Status status = access_.permissions->check_transaction(transaction);
+  if (!status.ok())
+    environment_.services.authorizer.record_denial(access_.caller, context_, std::string(status.message()));
+  return status;
+}
+
 grpc::Status check_serving(const NodeRuntime& runtime) {
   const NodeState state = runtime.get_state();
   if (state == NodeState::kServing) return grpc::Status::OK;

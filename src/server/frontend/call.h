@@ -78,8 +78,12 @@ class Call {
   grpc::Status register_stream();
   // Fails unless the caller has the role client and the node is serving.
   grpc::Status check_transaction_access();
-  // True if the certificate that check_transaction_access has accepted is no longer valid.
-  bool has_access_expired() const { return access_.has_expired(); }
+  // Repeats the check of the caller if its certificate has expired or the rules have changed, and returns
+  // the latest result. It requires check_transaction_access.
+  const grpc::Status& refresh_access();
+  // These implement the methods of AnswerSink.
+  absl::Status check_permissions(const Transaction& transaction);
+  bool may_read_all_partitions() const { return access_.status.ok() && access_.may_read(""); }
 
   CallEnvironment& environment_;
   grpc::ServerContext context_;

@@ -69,6 +69,8 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     return answer_invalid(parser_.get_tag(), status, sink);
   }
   const Transaction& transaction = parser_.get_transaction();
+  if (const absl::Status status = sink.authorize_transaction(transaction); !status.ok())
+    return answer_invalid(parser_.get_tag(), status, sink);
   const ShardId origin = transaction.read_options.is_snapshot()
                              ? find_first_shard(runtime_.get_topology(), transaction)
                              : runtime_.get_topology().find_shard(find_start_partition(transaction));
@@ -114,6 +116,8 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
           .has_write = std::ranges::any_of(transaction.operations, &Operation::is_write),
           .has_results = has_results,
           .has_operations = !transaction.operations.empty(),
+          .is_look_up =
+              !transaction.operations.empty() && transaction.operations[0].kind == OperationKind::kLookUp,
           .is_in_reserve = !reserve_shards.empty(),
           .page_kind = transaction.read_options.page.kind};
   if (resend_timeout > Duration(0)) {
@@ -183,7 +187,8 @@ void Dispatcher::start_resends(Time now) {
 }
 
 void Dispatcher::answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink) {
-  statistics_.invalid_requests.add_amount(1);
+  (absl::IsPermissionDenied(cause) ? statistics_.denied_requests : statistics_.invalid_requests)
+      .add_amount(1);
   encoder_.set_invalid_answer(tag, cause);
   sink.write_answer(encoder_);
 }
@@ -305,8 +310,11 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
                         ? result_bytes <= kMaxUndroppedResultBytes || !send.sink->exceeds_buffer_share()
                         : send.sink->get_unsent_bytes() + required_bytes <= limits_.stream_buffer_bytes &&
                               !is_short_of_buffers();
-  const auto page_kind = send.has_operations ? std::nullopt : std::optional(send.page_kind);
-  if (fits) return write_answer(send.tag, answer, *send.sink, page_kind);
+  // A duplicate has the results of this send's own operations.
+  const bool is_of_other_request = send.is_look_up || answer.verdict.outcome == Outcome::kIdConflict;
+  const AnswerForm form{.page_kind = send.has_operations ? std::nullopt : std::optional(send.page_kind),
+                        .withholds_results = is_of_other_request && !send.sink->may_see_stored_results()};
+  if (fits) return write_answer(send.tag, answer, *send.sink, form);
   statistics_.dropped_results.add_amount(1);
   if (answer.is_final) write_answer(send.tag, make_dropped_result_answer(answer.verdict), *send.sink);
 }
@@ -317,10 +325,9 @@ void Dispatcher::count_failure(const Verdict& verdict) {
   counts[static_cast<size_t>(verdict.cause)].add_amount(1);
 }
 
-void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink,
-                              std::optional<PageKind> page_kind) {
+void Dispatcher::write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink, AnswerForm form) {
   count_failure(answer.verdict);
-  encoder_.set_answer(tag, answer, page_kind);
+  encoder_.set_answer(tag, answer, form);
   sink.write_answer(encoder_);
 }
 

@@ -25,6 +25,10 @@ class AnswerSink {
   virtual ~AnswerSink() = default;
 
   virtual ClientId get_client_id() const = 0;
+  // Fails with PermissionDenied and the cause, which it logs.
+  virtual absl::Status authorize_transaction(const Transaction& transaction) = 0;
+  // False if the caller may not read the results of other requests, whose partitions are not stored.
+  virtual bool may_see_stored_results() const = 0;
   // True once the client has cancelled the call, its deadline has passed or its connection has closed.
   virtual bool is_abandoned() const = 0;
   virtual SendWindow& get_window() = 0;
@@ -47,6 +51,7 @@ class Dispatcher {
   // Gives the serialized v1::Transaction `bytes` exactly one final answer, possibly before it returns,
   // unless `sink` defers it.
   void dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now);
+  // The outcome is DENIED if `cause` is PermissionDenied, and otherwise INVALID.
   void answer_invalid(uint64_t tag, const absl::Status& cause, AnswerSink& sink);
   // Returns the id of a new stream. The ids of different threads differ.
   ClientId allocate_client_id() {
@@ -93,6 +98,7 @@ class Dispatcher {
     bool has_answer : 1 = false;
     bool is_cancelled : 1 = false;
     bool has_operations : 1 = false;
+    bool is_look_up : 1 = false;
     // Its provisional answer had large results, which the node keeps until the final answer.
     bool has_retained_results : 1 = false;
     // It counts in reserve_ instead of window_.
@@ -117,8 +123,7 @@ class Dispatcher {
   void route_answer(uint32_t slot, Answer answer, Time now);
   void write_bounded_answer(const PendingSend& send, const Answer& answer);
   void count_failure(const Verdict& verdict);
-  void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink,
-                    std::optional<PageKind> page_kind = {});
+  void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink, AnswerForm form = {});
 
   NodeRuntime& runtime_;
   const ServerLimits& limits_;

@@ -54,7 +54,8 @@ std::vector<std::string> FeedDirectory::list_servers() {
 
 grpc::Status FeedDirectory::ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
                                      grpc::ServerWriter<v1::FeedBatch>* writer) {
-  grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kClient).status;
+  grpc::Status status =
+      authorizer_.check_reader(*context, CertificateRole::kClient, request->partition_prefix()).status;
   if (status.ok()) status = check_feed_cluster(*request, cluster_id_);
   if (!status.ok()) return status;
   v1::FeedBatch batch;

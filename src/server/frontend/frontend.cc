@@ -69,7 +69,7 @@ absl::Status Frontend::start_serving() {
   static std::once_flag reflection_flag;
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
   const auto credentials = services_.authorizer.make_credentials(
-      find_node_tls_files(runtime_.get_config(), runtime_.get_options().node));
+      runtime_.get_config(), find_node_tls_files(runtime_.get_config(), runtime_.get_options().node));
   if (!credentials.ok()) return credentials.status();
   const absl::StatusOr<size_t> connection_limit = compute_connection_limit(sysconf(_SC_OPEN_MAX));
   if (!connection_limit.ok()) return connection_limit.status();
@@ -77,7 +77,10 @@ absl::Status Frontend::start_serving() {
 
   grpc::ServerBuilder builder;
   configure_transport(builder, runtime_.get_node_config().resources.memory_budget_bytes);
-  limit_reflection_calls(builder);
+  std::vector<std::unique_ptr<grpc::experimental::ServerInterceptorFactoryInterface>> interceptor_factories;
+  interceptor_factories.push_back(make_reflection_limiter_factory());
+  interceptor_factories.push_back(make_audit_interceptor_factory());
+  builder.experimental().SetInterceptorCreators(std::move(interceptor_factories));
   auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);

@@ -24,6 +24,7 @@ class Frontend {
 
   // Binds the node's client address.
   absl::Status start_serving();
+  Authorizer& get_authorizer() { return services_.authorizer; }
 
  private:
   NodeRuntime& runtime_;

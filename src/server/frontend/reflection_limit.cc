@@ -1,7 +1,7 @@
 #include "server/frontend/reflection_limit.h"
 
 #include <google/protobuf/message.h>
-#include <grpcpp/support/server_interceptor.h>
+#include <grpcpp/server_context.h>
 
 #include <atomic>
 
@@ -55,10 +55,8 @@ class ReflectionInterceptorFactory final : public ServerInterceptorFactoryInterf
 
 }  // namespace
 
-void limit_reflection_calls(grpc::ServerBuilder& builder) {
-  std::vector<std::unique_ptr<ServerInterceptorFactoryInterface>> factories;
-  factories.push_back(std::make_unique<ReflectionInterceptorFactory>());
-  builder.experimental().SetInterceptorCreators(std::move(factories));
+std::unique_ptr<ServerInterceptorFactoryInterface> make_reflection_limiter_factory() {
+  return std::make_unique<ReflectionInterceptorFactory>();
 }
 
 }  // namespace tideline

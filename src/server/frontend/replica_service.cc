@@ -71,7 +71,7 @@ class ReplicaService final : public v1::Replica::Service {
 
   grpc::Status AnnounceFeed(grpc::ServerContext* context, const v1::AnnounceFeedRequest* request,
                             v1::AnnounceFeedResponse* /*response*/) override {
-    const grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
+    const grpc::Status status = authorizer_.check_reader(*context, CertificateRole::kAdmin, "").status;
     return status.ok() ? feed_directory_.add_server(*request) : status;
   }
 
@@ -90,7 +90,7 @@ class ReplicaService final : public v1::Replica::Service {
 
   grpc::Status serve_call(const grpc::ServerContext& context, const v1::ReplicaName& replica,
                           absl::FunctionRef<absl::Status(ShardId)> serve) {
-    grpc::Status status = authorizer_.check_caller(context, CertificateRole::kAdmin).status;
+    grpc::Status status = authorizer_.check_reader(context, CertificateRole::kAdmin, "").status;
     if (status.ok()) status = check_replica_name(replica);
     if (status.ok()) status = check_serving(runtime_);
     if (!status.ok()) return status;

@@ -66,6 +66,9 @@ class RetentionService final : public v1::Retention::Service {
   grpc::Status UpdateRetention(grpc::ServerContext* context, const v1::UpdateRetentionRequest* request,
                                v1::UpdateRetentionResponse* /*response*/) override {
     if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
+    if (const auto access = authorizer_.check_writer(*context, CertificateRole::kAdmin, "");
+        !access.status.ok())
+      return access.status;
     RetentionSettings settings;
     if (!decode(request->settings(), settings))
       return {grpc::StatusCode::INVALID_ARGUMENT, "settings is malformed"};

@@ -81,7 +81,7 @@ class StreamCall final : public Call, private AnswerSink {
     if (state_ == State::kOpen && environment_.runtime.get_state() != NodeState::kServing) {
       begin_closing(check_serving(environment_.runtime));
     }
-    close_if_access_expired();
+    close_if_access_ended();
     if (environment_.now >= next_stall_check_) {
       next_stall_check_ = environment_.now + kStallCheckInterval;
       pacer_.mark_stalled_groups(environment_.timeout_time);
@@ -127,14 +127,15 @@ class StreamCall final : public Call, private AnswerSink {
   }
 
   // A denial would tell the client that the stream has executed nothing.
-  void close_if_access_expired() {
-    if (state_ == State::kOpen && has_access_expired())
-      begin_closing({grpc::StatusCode::UNAVAILABLE, "the caller's certificate has expired"});
+  void close_if_access_ended() {
+    if (state_ != State::kOpen && transactions_.empty() && deferred_reads_.is_empty()) return;
+    if (const grpc::Status& status = refresh_access(); !status.ok() && state_ == State::kOpen)
+      begin_closing({grpc::StatusCode::UNAVAILABLE, status.error_message()});
   }
 
   void receive_batch(bool is_ok) {
     is_reading_ = false;
-    close_if_access_expired();
+    close_if_access_ended();
     if (state_ != State::kOpen) return;
     if (!is_ok) return begin_closing(grpc::Status::OK);
     batch_.take_buffer(read_buffer_);
@@ -199,6 +200,10 @@ class StreamCall final : public Call, private AnswerSink {
   }
 
   ClientId get_client_id() const override { return client_id_; }
+  absl::Status authorize_transaction(const Transaction& transaction) override {
+    return check_permissions(transaction);
+  }
+  bool may_see_stored_results() const override { return may_read_all_partitions(); }
   bool is_abandoned() const override { return state_ == State::kClosed; }
   SendWindow& get_window() override { return window_; }
   ReadPacer* get_read_pacer() override { return &pacer_; }

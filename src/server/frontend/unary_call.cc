@@ -93,6 +93,10 @@ class UnaryCall final : public Call, private AnswerSink {
   ClientId get_client_id() const override {
     return static_cast<ClientId>(std::hash<std::string>()(context_.peer()));
   }
+  absl::Status authorize_transaction(const Transaction& transaction) override {
+    return check_permissions(transaction);
+  }
+  bool may_see_stored_results() const override { return may_read_all_partitions(); }
   bool is_abandoned() const override { return is_cancelled(); }
   SendWindow& get_window() override { return environment_.unary_window; }
   bool accepts_provisional_answers() const override { return false; }

@@ -15,6 +15,7 @@ namespace tideline {
 // X(name, description) for every counter of the front end.
 #define TIDELINE_FRONTEND_COUNTERS(X)                                                       \
   X(invalid_requests, "Transactions answered as invalid")                                   \
+  X(denied_requests, "Transactions that the access rules denied")                           \
   X(admission_refusals, "Sends that the front end refused because the node was overloaded") \
   X(dropped_results, "Answers whose results were dropped because the buffers were full")    \
   X(write_timeouts, "Calls cancelled because the client did not read its answers")

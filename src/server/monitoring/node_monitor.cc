@@ -21,12 +21,17 @@ bool is_zero_on_all(const absl::StatusOr<std::vector<WorkerStatus>>& workers, ui
 NodeMonitor::NodeMonitor(NodeRuntime& runtime)
     : runtime_(runtime), frontends_(runtime.get_node_config().resources.frontend_threads) {}
 
-absl::Status NodeMonitor::start_monitoring() {
+absl::Status NodeMonitor::read_certificate_expiry() {
   if (const auto files = find_node_tls_files(runtime_.get_config(), runtime_.get_options().node)) {
     const auto context = net::load_tls_context(*files);
     if (!context.ok()) return context.status();
     certificate_expiry_ = net::verify_own_chain(context->get()).expiry;
   }
+  return absl::OkStatus();
+}
+
+absl::Status NodeMonitor::start_monitoring() {
+  if (absl::Status status = read_certificate_expiry(); !status.ok()) return status;
   disk_monitor_ = std::make_unique<DiskSpaceMonitor>(runtime_);
   thread_ = start_named_thread("monitor", [this] { sample_workers(); });
   return absl::OkStatus();

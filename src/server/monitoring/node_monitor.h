@@ -44,15 +44,22 @@ class NodeMonitor {
   bool has_caught_up() const { return is_serving() && has_caught_up_; }
   bool is_safe_to_stop() const { return is_safe_to_stop_; }
   // When the first certificate of the node's chain expires, since the Unix epoch. None without TLS.
-  std::optional<std::chrono::seconds> get_certificate_expiry() const { return certificate_expiry_; }
+  std::optional<std::chrono::seconds> get_certificate_expiry() const {
+    const std::chrono::seconds expiry = certificate_expiry_;
+    return expiry == kNoExpiry ? std::nullopt : std::optional(expiry);
+  }
+  // Reads it from the files that the node has just loaded.
+  absl::Status read_certificate_expiry();
 
  private:
+  static constexpr auto kNoExpiry = std::chrono::seconds::max();
+
   void sample_workers();
 
   NodeRuntime& runtime_;
   std::vector<FrontendStatistics> frontends_;
   ConnectionStatistics connections_;
-  std::optional<std::chrono::seconds> certificate_expiry_;
+  std::atomic<std::chrono::seconds> certificate_expiry_ = kNoExpiry;
   std::atomic<v1::NodeStatus::Outage> outage_ = v1::NodeStatus::NO_OUTAGE;
   std::atomic<bool> has_caught_up_ = false;
   std::atomic<bool> is_safe_to_stop_ = false;

@@ -96,7 +96,9 @@ StorageLocation make_storage_location(const ClusterConfig& config, const Topolog
 
 std::optional<TlsFiles> find_node_tls_files(const ClusterConfig& config, NodeId node) {
   if (config.tls_directory.empty()) return std::nullopt;
-  return get_tls_files(config.tls_directory, {CertificateRole::kNode, config.nodes[node].name});
+  TlsFiles files = get_tls_files(config.tls_directory, {CertificateRole::kNode, config.nodes[node].name});
+  files.revoked_serials = config.access.revoked_serials;
+  return files;
 }
 
 NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)

@@ -69,6 +69,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   QueuedResultLimit& get_queued_result_limit() { return queued_result_limit_; }
   // Returns the status of each worker, or none if the workers are not running. Fails if one is unresponsive.
   absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses(Duration timeout = kStatusTimeout);
+  // See Transport::reload_certificates.
+  absl::Status reload_certificates(const TlsFiles& files) { return exchange_->reload_certificates(files); }
 
  private:
   // Returns false at the deadline.

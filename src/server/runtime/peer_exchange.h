@@ -56,6 +56,7 @@ class PeerExchange final : private SessionHost {
   Duration get_clock_error() const;
   // Both are indexed by NodeId.
   std::vector<LinkState> get_links() const;
+  absl::Status reload_certificates(const TlsFiles& files) { return transport_->reload_certificates(files); }
   std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
 
  private:

@@ -54,7 +54,7 @@ struct HandshakeEndpoint {
   }
 
   TransportOptions options;
-  net::KeyExchangeFactory make_key_exchange = net::make_key_exchange_factory(options).value();
+  net::KeyExchangeFactory make_key_exchange = net::make_key_exchange_factory(options, options.tls).value();
   PeerStatistics statistics;
   net::HelloLimiter hello_limiter;
   net::Handshaker handshaker{options, static_cast<NodeId>(1 - options.node), make_key_exchange, hello_limiter,

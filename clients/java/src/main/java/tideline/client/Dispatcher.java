@@ -124,10 +124,12 @@ final class Dispatcher {
     endpointSet.closeConnection(endpoint, failure, now);
     if (!isDenied || endpoint != endpointSet.current)
       return;
-    String message = "not authorized: " + failure;
-    for (Request request : List.copyOf(queuedRequests)) {
-      finishRequest(request, request.mayHaveEffect() ? request.makeInterruption(message) : new Result.Invalid(message));
-    }
+    for (Request request : List.copyOf(queuedRequests)) finishDeniedRequest(request, failure);
+  }
+
+  private void finishDeniedRequest(Request request, String cause) {
+    String message = "not authorized: " + cause;
+    finishRequest(request, request.mayHaveEffect() ? request.makeInterruption(message) : new Result.Invalid(message));
   }
 
   void close(double now) {
@@ -225,6 +227,9 @@ final class Dispatcher {
       finishRequest(request, request.acceptLastAnswer());
     } else if (outcome == Outcome.NOT_FOUND) {
       finishRequest(request, request.makeInterruption("no outcome is stored under the request id"));
+    } else if (outcome == Outcome.DENIED) {
+      request.abortCount++;
+      finishDeniedRequest(request, answer.getErrorMessage());
     } else if (outcome != Outcome.INVALID) {
       handleFailedSend(request, answer, now);
     } else if (request.hasWrites && request.abortCount + 1 < request.sendCount) {
