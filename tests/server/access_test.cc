@@ -75,7 +75,7 @@ TEST_F(AccessTest, StoredResultsOfAnotherRequestNeedAGrantForAllPartitions) {
   const auto admin = cluster_.connect_to_node(0);
   execute_transaction(admin, make_put("bank/a", "secret"));
   auto payment = parse_text<v1::Transaction>(R"(request_id: "order"
-      operations {kind: PUT partition: "shop/a" integer_value: 1} operations {kind: GET partition: "bank/a"})");
+      operations {kind: PUT partition: "shop/a" integer_value: 1} operations {kind: GET partition: "bank/a" item: "item"})");
   ASSERT_THAT(execute_transaction(admin, payment).DebugString(), HasSubstr("secret"));
   const auto look_up =
       parse_text<v1::Transaction>(R"(operations {kind: LOOK_UP partition: "shop/a" item: "order"})");
@@ -138,7 +138,7 @@ TEST_F(AccessTest, RevokedNodeIsDisconnectedUntilItReloadsANewCertificate) {
       .revoked_serials = {read_serial_number(get_tls_files(directory_, get_node_identity(1)).certificate)}};
   const auto get_link = [&] { return cluster_.get_status(0).links(0); };
   ASSERT_TRUE(reload_node(rules).ok());
-  wait_until("the handshake is refused", [&] { return !get_link().refusal_cause().empty(); });
+  ASSERT_TRUE(wait_until([&] { return !get_link().refusal_cause().empty(); }));
   EXPECT_THAT(get_link().refusal_cause(), HasSubstr("revoked"));
   EXPECT_FALSE(get_link().is_connected());
   EXPECT_TRUE(cluster_.get_status(0).links(1).is_connected());
@@ -146,7 +146,7 @@ TEST_F(AccessTest, RevokedNodeIsDisconnectedUntilItReloadsANewCertificate) {
 
   renew_certificate(get_node_identity(1), 10);
   ASSERT_TRUE(reload_node(rules, 1).ok());
-  wait_until("the nodes reconnect", [&] { return get_link().is_connected(); });
+  ASSERT_TRUE(wait_until([&] { return get_link().is_connected(); }));
   EXPECT_NEAR(cluster_.get_status(1).certificate_remaining_seconds(), 10 * 86'400, 3600);
 }
 

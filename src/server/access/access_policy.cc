@@ -76,10 +76,10 @@ absl::StatusOr<std::chrono::seconds> AccessPolicy::verify_caller_chain(
   const auto chain = net::parse_pem_certificates(text);
   const net::ChainVerdict verdict =
       net::verify_chain(tls_context_.get(), sk_X509_value(chain.get(), 0), chain.get());
-  if (!verdict.status.ok()) return absl::UnauthenticatedError(verdict.status.message());
   // OpenSSL reads a coarser clock.
   if (is_past_expiry(verdict.expiry))
     return absl::UnauthenticatedError("the caller's certificate has expired");
+  if (!verdict.status.ok()) return absl::UnauthenticatedError(verdict.status.message());
   lock.lock();
   if (expiries_.size() >= kMaxCachedChainCount) expiries_.erase(expiries_.begin());
   return expiries_[text] = verdict.expiry;
