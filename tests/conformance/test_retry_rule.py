@@ -208,7 +208,7 @@ def test_denied_send_is_invalid_only_if_no_send_can_commit(client, start_node):
     scripts = iter([denial, denial, [proto.Answer(outcome=proto.UNKNOWN)], denial])
     node = start_node(lambda send: next(scripts))
     client.connect(node)
-    results = [client.execute(DEPOSIT), client.execute(DEPOSIT, request_id="order-1"), client.execute(DEPOSIT)]
+    results = [client.execute(DEPOSIT, **options) for options in ({}, {"request_id": "order-1"}, {})]
     assert [result.outcome for result in results] == ["invalid", "unknown", "unknown"]
     assert all("no grant" in result.message for result in results)
     assert len(node.sends) == 4
