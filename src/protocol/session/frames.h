@@ -16,7 +16,9 @@ enum class FrameKind : uint8_t {
   kTopologyRequest,
   // The body is the sender's encoded Topology.
   kTopology,
-  kLast = kTopology,
+  // The body is for the controller. See src/server/topology/controller_thread.h.
+  kLoadReport,
+  kLast = kLoadReport,
 };
 
 // Announces the sender's process, and measures the round trip.

@@ -53,8 +53,15 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
     host_.send_frame(sender, encode(FrameKind::kTopology, config_.process, topology_));
   } else if (kind == FrameKind::kTopology) {
     host_.receive_topology(decoder.get_remainder());
+  } else if (kind == FrameKind::kLoadReport) {
+    host_.receive_load_report(decoder.get_remainder());
   }
   return {};
+}
+
+void PeerSessions::send_load_report(NodeId receiver, std::string_view bytes) {
+  if (topology_.has_node(receiver))
+    host_.send_frame(receiver, encode(FrameKind::kLoadReport, config_.process).append(bytes));
 }
 
 Time PeerSessions::run_timers(Time now) {

@@ -33,6 +33,8 @@ class SessionHost {
   // `bytes` is a peer's encoded Topology. If it is a successor of this node's, the host saves it, and then
   // passes it to the workers and to set_topology.
   virtual void receive_topology(std::string_view bytes) = 0;
+  // `bytes` is the argument of the peer's send_load_report.
+  virtual void receive_load_report(std::string_view /*bytes*/) {}
   // Returns the machine's uncorrected wall clock, in microseconds since the Unix epoch.
   virtual uint64_t get_wall_clock() const = 0;
 };
@@ -56,6 +58,8 @@ class PeerSessions {
   std::string make_frame_header(NodeId receiver, Lane lane);
   // Returns the part of `frame` that is a packet for the workers, or an empty view.
   std::string_view receive_frame(NodeId sender, std::string_view frame, Time now);
+  // It may be lost.
+  void send_load_report(NodeId receiver, std::string_view bytes);
   // A datagram of `sender` has arrived, which need not complete a frame.
   void record_arrival(NodeId sender, Time now);
   // Returns the time of the next call.

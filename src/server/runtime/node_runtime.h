@@ -55,6 +55,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const NodeStorage& get_storage() const { return *storage_; }
   NodeStorage& get_storage() { return *storage_; }
   const PeerExchange& get_peer_exchange() const { return *exchange_; }
+  PeerExchange& get_peer_exchange() { return *exchange_; }
   // The front-end threads share these pools, for ServerLimits::node_buffer_bytes and large_request_bytes.
   MemoryPool& get_buffer_pool() { return buffer_pool_; }
   MemoryPool& get_large_request_pool() { return large_request_pool_; }

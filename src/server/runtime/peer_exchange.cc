@@ -4,6 +4,7 @@
 #include <array>
 #include <iterator>
 #include <thread>
+#include <utility>
 
 #include "server/logging.h"
 
@@ -14,6 +15,7 @@ using std::chrono::milliseconds;
 
 // More than the longest round trip on Earth.
 constexpr Duration kAcknowledgementTimeout = milliseconds(350);
+constexpr size_t kMaxQueuedLoadReportCount = size_t{4} * kMaxNodeCount;
 
 }  // namespace
 
@@ -77,6 +79,19 @@ void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
   std::ranges::move(packets, std::back_inserter(pending_packets_));
   if (transport_ != nullptr) transport_->wake_thread();
   packets.clear();
+}
+
+void PeerExchange::send_load_report(NodeId receiver, std::string_view bytes) {
+  std::unique_lock sessions_lock(sessions_mutex_);
+  sessions_->send_load_report(receiver, bytes);
+  sessions_lock.unlock();
+  const std::lock_guard lock(inputs_mutex_);
+  if (transport_ != nullptr) transport_->wake_thread();
+}
+
+std::vector<std::string> PeerExchange::take_load_reports() {
+  const std::lock_guard lock(sessions_mutex_);
+  return std::exchange(load_reports_, {});
 }
 
 Duration PeerExchange::get_clock_error() const {
@@ -153,6 +168,10 @@ void PeerExchange::receive_frames(std::vector<IncomingFrame>& frames) {
 
 void PeerExchange::send_frame(NodeId receiver, std::string frame) {
   ready_frames_.push_back({.receiver = receiver, .lane = Lane::kControl, .body = std::move(frame)});
+}
+
+void PeerExchange::receive_load_report(std::string_view bytes) {
+  if (load_reports_.size() < kMaxQueuedLoadReportCount) load_reports_.emplace_back(bytes);
 }
 
 void PeerExchange::update_links(std::span<const LinkState> links, const ClusterClock& clock) {

@@ -49,6 +49,10 @@ class PeerExchange final : private SessionHost {
                     ClusterVersion active_version);
   // Takes the bodies of `packets`, and clears the vector.
   void send_packets(std::vector<OutgoingFrame>& packets);
+  // See PeerSessions::send_load_report.
+  void send_load_report(NodeId receiver, std::string_view bytes);
+  // Returns the reports that have arrived since the last call.
+  std::vector<std::string> take_load_reports();
   // See Transport::flush_frames.
   void flush_packets() { transport_->flush_frames(); }
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
@@ -69,6 +73,7 @@ class PeerExchange final : private SessionHost {
   void start_workers() override { listener_.start_workers(); }
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
   void receive_topology(std::string_view bytes) override { listener_.receive_topology(bytes); }
+  void receive_load_report(std::string_view bytes) override;
   uint64_t get_wall_clock() const override { return read_wall_clock().count(); }
 
   PeerListener& listener_;
@@ -91,6 +96,7 @@ class PeerExchange final : private SessionHost {
   // Frames with headers, in the order in which they must be sent.
   std::vector<OutgoingFrame> ready_frames_;
   std::vector<LinkState> links_;
+  std::vector<std::string> load_reports_;
   Duration clock_error_{0};
   bool is_receiving_ = true;
 
