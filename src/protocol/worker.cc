@@ -61,6 +61,37 @@ class Worker::State {
     schedule.set_replicas(replicas);
   }
 
+  void create_replica(ShardId shard, LogEnd bound) {
+    if (replicas_by_shard_[shard] != nullptr || removed_shards.contains(shard) ||
+        !new_disks.try_emplace(shard).second)
+      return;
+    arbiters_.raise_bound(shard, bound);
+    submit_log_batch();
+    host_.create_replica(shard);
+  }
+
+  void delete_replica(ShardId shard, LogEnd release) {
+    // The leader repeats a release that meets a rebuild or a creation.
+    if (removed_shards.contains(shard) || new_disks.contains(shard)) return;
+    Replica* replica = replicas_by_shard_[shard];
+    if (replica == nullptr) return arbiters_.raise_bound(shard, release);
+    replica->stop_leading();
+    VoteState vote_state = replica->get_log().get_vote_state();
+    vote_state.admitted_incarnation = kInitialIncarnation;
+    arbiters_.adopt_vote_state(shard, vote_state);
+    arbiters_.raise_bound(shard, std::max(release, replica->get_log().get_end()));
+    remove_replica(shard);
+    removed_shards.erase(shard);
+    restart_readiness.remove_replica(shard);
+    host_.report_event(shard, vote_state.term, "deleted its replica");
+    host_.delete_replica(shard);
+  }
+
+  // A reply to a previous replica must not count for this one, and a waiver applies only to the start.
+  void add_later_replica(ReplicaDisk disk) {
+    add_replica(std::move(disk), {services.random() | 1, services.replication.start.incarnations});
+  }
+
   void receive_packet(NodeId sender, std::string_view packet) {
     // The host may learn of a new node before this worker does.
     if (!services.topology.has_node(sender)) return;
@@ -140,6 +171,8 @@ class Worker::State {
   std::vector<std::unique_ptr<Replica>> replicas;
   // Between remove_replica and add_replica.
   std::set<ShardId> removed_shards;
+  // The replicas that are being created. Each waits for the storage, and then for the sync of its vote state.
+  std::map<ShardId, std::optional<ReplicaDisk>> new_disks;
   ReadServer read_server;
   SnapshotGateway snapshot_gateway;
   RestartReadiness restart_readiness;
@@ -195,12 +228,8 @@ class Worker::State {
         }
       }
       if constexpr (Message::kSchema.route == Route::kLeader || Message::kSchema.route == Route::kReplica) {
-        if (!std::is_same_v<Message, WatermarkQuery> && removed_shards.contains(envelope.target))
-            [[unlikely]] {
-          if (Message::kSchema.route == Route::kLeader)
-            services.router.forward_message({envelope.type, envelope.target}, fields);
-          return true;
-        }
+        if (replicas_by_shard_[envelope.target] == nullptr) [[unlikely]]
+          return receive_without_replica(sender, envelope, message, fields);
       }
       if constexpr (
           requires { message.transaction; } || requires { message.piece; })
@@ -211,26 +240,51 @@ class Worker::State {
       } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
         return read_server.handle_request(envelope.target, message);
       } else if constexpr (std::is_same_v<Message, WatermarkQuery>) {
-        services.outbox.send_message(sender, envelope.target,
-                                     WatermarkReply{services.tracker.get_durable_end(envelope.target)});
+        send_watermark(sender, envelope.target);
         return true;
       } else if constexpr (std::is_same_v<Message, Submit>) {
-        if (replicas_by_shard_[envelope.target] == nullptr) return false;
         submit_queue_.receive_submit(envelope.target, message, fields);
         return true;
       } else {
         if constexpr (requires { message.piece; })
           piece_throttle.record_piece(envelope.target, message.piece.refused_share);
         Replica* replica = replicas_by_shard_[envelope.target];
-        if constexpr (std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, BoundRequest>) {
-          if (replica == nullptr && is_replica(envelope.target, sender)) {
-            arbiters_.handle_request(envelope.target, sender, message);
-            return true;
-          }
-        }
-        return replica != nullptr && names_valid_shards(message) &&
-               replica->receive_message(sender, message, fields);
+        return names_valid_shards(message) && replica->receive_message(sender, message, fields);
       }
+    });
+  }
+
+  // The sender may not know yet that this node has deleted its replica, or has yet to create it.
+  template <typename Message>
+  bool receive_without_replica(NodeId sender, const Envelope& envelope, const Message& message,
+                               std::string_view fields) {
+    const ShardId shard = envelope.target;
+    if constexpr (Message::kSchema.route == Route::kLeader) {
+      services.router.forward_message({envelope.type, shard}, fields);
+    } else if constexpr (std::is_same_v<Message, WatermarkQuery>) {
+      send_watermark(sender, shard);
+    } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
+      return read_server.handle_request(shard, message);
+    } else if constexpr (std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, BoundRequest>) {
+      if (!is_replica(shard, sender)) return false;
+      // During a rebuild, the storage has the vote state.
+      if (!removed_shards.contains(shard)) arbiters_.handle_request(shard, sender, message);
+    }
+    return true;
+  }
+
+  void send_watermark(NodeId receiver, ShardId shard) {
+    services.outbox.send_message(receiver, shard, WatermarkReply{services.tracker.get_durable_end(shard)});
+  }
+
+  void add_new_replicas() {
+    std::erase_if(new_disks, [&](auto& entry) {
+      auto& [shard, disk] = entry;
+      const std::optional<VoteState> vote_state = disk ? arbiters_.take_vote_state(shard) : std::nullopt;
+      if (!disk || !vote_state) return false;
+      host_.report_event(shard, vote_state->term, "created a replica");
+      add_later_replica({shard, disk->store, disk->checkpoint, {*vote_state}});
+      return true;
     });
   }
 
@@ -392,6 +446,7 @@ class Worker::State {
     const LogSequence sequence = log_.get_synced_sequence();
     schedule.visit_replicas([&](Replica& replica) { replica.on_log_synced(sequence); });
     arbiters_.on_log_synced(sequence);
+    add_new_replicas();
     for (const LogRead& read : log_.take_completed_reads()) {
       if (Replica* replica = find_replica(read.shard)) replica->on_log_read(read);
     }
@@ -563,12 +618,20 @@ void Worker::request_retention(const RetentionSettings& settings) {
 
 Replica* Worker::find_replica(ShardId shard) { return state_->find_replica(shard); }
 
-void Worker::remove_replica(ShardId shard) { state_->remove_replica(shard); }
+void Worker::create_replica(ShardId shard, LogEnd bound) { state_->create_replica(shard, bound); }
+
+void Worker::delete_replica(ShardId shard, LogEnd release) { state_->delete_replica(shard, release); }
+
+bool Worker::remove_replica(ShardId shard) {
+  if (state_->find_replica(shard) == nullptr) return false;
+  state_->remove_replica(shard);
+  return true;
+}
 
 void Worker::add_replica(ReplicaDisk disk) {
-  // A reply to the previous replica must not count for this one, and a waiver applies only to the start.
-  const NodeStart start{state_->services.random() | 1, state_->services.replication.start.incarnations};
-  state_->add_replica(std::move(disk), start);
+  const ShardId shard = disk.shard;
+  if (state_->removed_shards.contains(shard)) return state_->add_later_replica(std::move(disk));
+  state_->new_disks[shard] = std::move(disk);
 }
 
 void Worker::begin_shutdown() {

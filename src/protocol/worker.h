@@ -76,10 +76,16 @@ class Worker {
   // For export_epochs. Returns null unless the worker has a replica of `shard`.
   Replica* find_replica(ShardId shard);
 
+  // Raises the vote state of `shard` to the durable position `bound`, and starts to create an empty replica.
+  // Does nothing if the node has a replica, or is creating one.
+  void create_replica(ShardId shard, LogEnd bound);
+  // Raises the vote state of `shard` to the durable position `release`, and deletes its replica, if any.
+  void delete_replica(ShardId shard, LogEnd release);
   // Destroys the replica of `shard` as a crash would, but submits its log records first. The worker no longer
-  // uses its store, and reports the replica as recovering.
-  void remove_replica(ShardId shard);
-  // Follows remove_replica, once the log has synced those records. Peers take the replica for a new process.
+  // uses its store, and reports the replica as recovering. Returns false if it has none.
+  bool remove_replica(ShardId shard);
+  // Adds a replica that the storage has created, or has emptied after remove_replica. Only in the latter case
+  // does the vote state of `disk` count. Peers take the replica for a new process.
   void add_replica(ReplicaDisk disk);
 
  private:

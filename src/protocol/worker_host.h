@@ -39,6 +39,11 @@ class WorkerHost {
   // A peer has switched to `version`. Returns once the node's disk records it, since the worker may then
   // store data in its formats.
   virtual void save_cluster_version(ClusterVersion /*version*/) {}
+  // The storage performs these two in the order of the calls, each after the submitted records of `shard` are
+  // synced. The first creates an empty replica, unless the node has one, for Worker::add_replica.
+  virtual void create_replica(ShardId /*shard*/) {}
+  // The worker no longer uses the store. The log keeps only the vote state.
+  virtual void delete_replica(ShardId /*shard*/) {}
   // Ends the process with the error `reason`. No later output of the worker may leave it.
   virtual void stop_node(std::string_view reason) = 0;
 };

@@ -47,11 +47,35 @@ void Arbiters::handle_request(ShardId shard, NodeId sender, const BoundRequest& 
   answer_request(shard, sender, state, BoundReply{state.term, index, request.process, make_identity(state)});
 }
 
-void Arbiters::answer_request(ShardId shard, NodeId receiver, const VoteState& state, Reply reply) {
-  if (std::exchange(vote_states_[shard], state) == state) return send_reply(shard, receiver, reply);
+void Arbiters::raise_bound(ShardId shard, LogEnd bound) {
+  VoteState state = make_state(shard, bound.term);
+  state.min_log_end = std::max(state.min_log_end, bound);
+  if (state != vote_states_[shard]) write_state(shard, state);
+}
+
+void Arbiters::adopt_vote_state(ShardId shard, const VoteState& state) { write_state(shard, state); }
+
+std::optional<VoteState> Arbiters::take_vote_state(ShardId shard) {
+  if (pending_replies_.contains(shard)) return std::nullopt;
+  const VoteState state = make_state(shard, 0);
+  vote_states_.erase(shard);
+  return state;
+}
+
+void Arbiters::write_state(ShardId shard, const VoteState& state) {
+  vote_states_[shard] = state;
   context_.log.append_vote_state(shard, state);
   has_unsubmitted_writes_ = true;
-  if (is_planted(PlantedBug::arbiter_replies_before_sync)) return send_reply(shard, receiver, reply);
+  pending_replies_[shard].sequence.reset();
+}
+
+void Arbiters::answer_request(ShardId shard, NodeId receiver, const VoteState& state, Reply reply) {
+  if (vote_states_[shard] == state) return send_reply(shard, receiver, reply);
+  write_state(shard, state);
+  if (is_planted(PlantedBug::arbiter_replies_before_sync)) {
+    pending_replies_.erase(shard);
+    return send_reply(shard, receiver, reply);
+  }
   pending_replies_[shard] = {receiver, std::move(reply)};
 }
 
@@ -68,7 +92,7 @@ void Arbiters::on_log_synced(LogSequence sequence) {
   std::erase_if(pending_replies_, [&](const auto& entry) {
     const auto& [shard, pending] = entry;
     if (!pending.sequence || *pending.sequence > sequence) return false;
-    send_reply(shard, pending.receiver, pending.reply);
+    if (pending.receiver != kNoNode) send_reply(shard, pending.receiver, pending.reply);
     return true;
   });
 }

@@ -18,6 +18,13 @@ class Arbiters {
   void handle_request(ShardId shard, NodeId sender, const VoteRequest& request);
   void handle_request(ShardId shard, NodeId sender, const BoundRequest& request);
 
+  // Raises the bound and the term of `shard` to `bound`.
+  void raise_bound(ShardId shard, LogEnd bound);
+  // Takes over from the deleted replica of `shard`, whose last `state` need not be synced.
+  void adopt_vote_state(ShardId shard, const VoteState& state);
+  // Returns the state with which a new replica of `shard` continues, or none until that is synced.
+  std::optional<VoteState> take_vote_state(ShardId shard);
+
   bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }
   void on_batch_submitted(LogSequence sequence);
   // Sends the replies that have waited for `sequence`.
@@ -26,6 +33,7 @@ class Arbiters {
  private:
   using Reply = std::variant<VoteReply, BoundReply>;
   struct PendingReply {
+    // kNoNode if the state was not written for a request.
     NodeId receiver = kNoNode;
     Reply reply;
     // The batch with the state that it reports, once that is submitted.
@@ -35,12 +43,13 @@ class Arbiters {
   // Returns the state of `shard` after it has seen `term`.
   VoteState make_state(ShardId shard, Term term);
   ReplicaIdentity make_identity(const VoteState& state) const;
+  void write_state(ShardId shard, const VoteState& state);
   // Stores `state` if it is new, and sends `reply` once it is synced.
   void answer_request(ShardId shard, NodeId receiver, const VoteState& state, Reply reply);
   void send_reply(ShardId shard, NodeId receiver, const Reply& reply);
 
   const ReplicationContext& context_;
-  // Of the shards that have had a request.
+  // Of the shards whose state may have changed since the start.
   std::map<ShardId, VoteState> vote_states_;
   // While a shard has an entry, it ignores requests. Their senders repeat them.
   std::map<ShardId, PendingReply> pending_replies_;

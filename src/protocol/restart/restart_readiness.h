@@ -24,6 +24,7 @@ class RestartReadiness {
 
   // Call it for each of the worker's replicas at every heartbeat, and then call send_reports.
   void update_replica(const ReplicaStatus& status);
+  void remove_replica(ShardId shard) { shards_.erase(shard); }
   void send_reports(bool is_stopping, Outbox& outbox) const;
   void record_report(NodeId sender, const ReadinessReport& report);
 

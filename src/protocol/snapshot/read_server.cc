@@ -119,7 +119,14 @@ ReadServer::Read* ReadServer::find_read(uint64_t id) {
 }
 
 bool ReadServer::handle_request(ShardId shard_id, const ReplicaRead& request) {
-  if (shards_[shard_id] == nullptr || request.send.node >= context_.topology.nodes.size()) return false;
+  if (request.send.node >= context_.topology.nodes.size()) return false;
+  if (shards_[shard_id] == nullptr) {
+    context_.outbox.send_message(
+        request.send.node, request.send.worker,
+        ReplicaReadReply{request.send.id, request.part_index, request.kind,
+                         make_abort_answer(Cause::kNoReplica).verdict, request.clock});
+    return true;
+  }
   Shard& shard = *shards_[shard_id];
   auto new_read = std::make_unique<Read>(++last_id_, shard, request, context_.clock);
   Read& read = *new_read;

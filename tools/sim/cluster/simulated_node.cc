@@ -25,6 +25,15 @@ SimulatedNode::SimulatedNode(ClusterContext& cluster, NodeId id)
 
 void SimulatedNode::open_log() {
   Disk& disk = machine_->disk;
+  if (!disk.replica_shards) {
+    const Topology& saved = disk.topology ? *disk.topology : cluster_.spec.get_first_topology();
+    for (ShardId shard = 0; shard < saved.shards.size(); ++shard) {
+      const Topology::Shard& entry = saved.shards[shard];
+      disk.set_has_replica(
+          shard,
+          std::ranges::count(disk.is_log_lost() ? entry.replicas : entry.get_initial_replicas(), id_) > 0);
+    }
+  }
   StartEvidence evidence{
       .log_sequence = disk.log_sequence, .is_log_damaged = disk.is_log_lost(), .machine_id = machine_->id};
   if (const std::optional<Machine::LocalWitness>& witness = machine_->witness) {
@@ -99,7 +108,7 @@ void SimulatedNode::set_stores_backlogged(bool is_backlogged) {
   if (!has_workers()) return;
   const Topology& topology = cluster_.spec.topology;
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    if (topology.find_replica_index(shard, id_) < 0) continue;
+    if (!get_disk().has_replica(shard)) continue;
     machine_->process->get_worker(shard).get_store(shard).set_backlogged(is_backlogged);
   }
 }

@@ -17,9 +17,8 @@ SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& 
   const std::vector<uint16_t> owners = config.topology->assign_workers(node_, config.worker_count);
   std::vector<ReplicaDisk> disks;
   for (ShardId shard = 0; shard < owners.size(); ++shard) {
-    if (owners[shard] != config.worker_index || config.topology->find_replica_index(shard, node_) < 0)
-      continue;
-    disks.push_back(open_store(shard));
+    if (owners[shard] == config.worker_index && storage.disk.has_replica(shard))
+      disks.push_back(open_store(shard));
   }
   WorkerHost& host = *this;
   worker_ = std::make_unique<Worker>(config, host, log_, std::move(disks), clock.get_time());
@@ -32,17 +31,48 @@ ReplicaDisk SimulatedWorker::open_store(ShardId shard) {
 }
 
 void SimulatedWorker::rebuild_replica(ShardId shard) {
-  if (worker_->find_replica(shard) == nullptr) return;
+  if (!worker_->remove_replica(shard)) return;
   cluster_.environment.print_trace("node {} rebuilds shard {}", node_, shard);
-  worker_->remove_replica(shard);
   request_iteration();
-  finish_rebuild(shard);
+  enqueue_change([this, shard] {
+    if (!discard_replica(shard)) return false;
+    post_input([this, shard](Worker& worker) { worker.add_replica(open_store(shard)); });
+    return true;
+  });
 }
 
-void SimulatedWorker::finish_rebuild(ShardId shard) {
-  storage_.schedule_write(storage_.profile.max_checkpoint_time, [this, shard] {
-    if (get_store(shard).is_writing() || !node_log_.discard_shard(shard)) return finish_rebuild(shard);
-    post_input([this, shard](Worker& worker) { worker.add_replica(open_store(shard)); });
+void SimulatedWorker::create_replica(ShardId shard) {
+  enqueue_change([this, shard] {
+    if (storage_.disk.has_replica(shard)) return true;
+    if (!node_log_.discard_shard(shard)) return false;
+    storage_.disk.set_has_replica(shard, true);
+    post_input([disk = open_store(shard)](Worker& worker) { worker.add_replica(disk); });
+    return true;
+  });
+}
+
+void SimulatedWorker::delete_replica(ShardId shard) {
+  // A crash between the two leaves an empty replica.
+  enqueue_change([this, shard] { return discard_replica(shard); });
+  enqueue_change([this, shard] {
+    storage_.disk.set_has_replica(shard, false);
+    return true;
+  });
+}
+
+bool SimulatedWorker::discard_replica(ShardId shard) {
+  return !get_store(shard).is_writing() && node_log_.discard_shard(shard);
+}
+
+void SimulatedWorker::enqueue_change(std::function<bool()> change) {
+  changes_.push_back(std::move(change));
+  if (changes_.size() == 1) schedule_change();
+}
+
+void SimulatedWorker::schedule_change() {
+  storage_.schedule_write(storage_.profile.max_checkpoint_time, [this] {
+    if (changes_.front()()) changes_.pop_front();
+    if (!changes_.empty()) schedule_change();
   });
 }
 

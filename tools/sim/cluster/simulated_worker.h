@@ -47,10 +47,16 @@ class SimulatedWorker final : private WorkerHost {
                          const std::shared_ptr<const SharedPacket>& packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
+  void create_replica(ShardId shard) override;
+  void delete_replica(ShardId shard) override;
   void stop_node(std::string_view reason) override;
 
   ReplicaDisk open_store(ShardId shard);
-  void finish_rebuild(ShardId shard);
+  // Tries `change` after all earlier ones, and again until it returns true.
+  void enqueue_change(std::function<bool()> change);
+  void schedule_change();
+  // Returns false while the store or the log has unsynced writes of `shard`.
+  bool discard_replica(ShardId shard);
   void request_iteration();
   void run_iteration();
 
@@ -67,6 +73,7 @@ class SimulatedWorker final : private WorkerHost {
   // Replaced stores stay, because scheduled reads refer to them.
   std::deque<SimulatedStore> all_stores_;
   std::map<ShardId, SimulatedStore*> stores_;
+  std::deque<std::function<bool()>> changes_;
   std::vector<Input> inputs_;
   std::vector<Packet> outgoing_packets_;
   std::unique_ptr<Worker> worker_;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "model/topology.h"
@@ -94,6 +95,11 @@ struct ShardDisk {
 struct Disk {
   // What the real storage does after damage to the last segment of the log.
   void mark_log_damaged() { incarnations = {}; }
+  bool has_replica(ShardId shard) const { return replica_shards && replica_shards->contains(shard); }
+  void set_has_replica(ShardId shard, bool is_present) {
+    if (!replica_shards) replica_shards.emplace();
+    is_present ? void(replica_shards->insert(shard)) : void(replica_shards->erase(shard));
+  }
   bool is_log_lost() const { return incarnations.entries.empty(); }
 
   IncarnationList incarnations;
@@ -101,6 +107,8 @@ struct Disk {
   // Tells apart two logs of the same length, as the salts of real segments do.
   Time last_sync_time;
   std::map<ShardId, ShardDisk> shards;
+  // Those of which the node has a replica. The first start sets it, as `init` or `rebuild` would have.
+  std::optional<std::set<ShardId>> replica_shards;
   // The latest that the node has saved. Without one, it starts with that of the ClusterSpec.
   std::optional<Topology> topology;
 };

@@ -24,7 +24,10 @@ class NodeLog {
   explicit NodeLog(const StorageContext& context);
 
   RecoveredLog recover_shard(ShardId shard) const;
-  VoteState get_recovered_vote_state(ShardId shard) const { return recovered_vote_states_.at(shard); }
+  VoteState get_recovered_vote_state(ShardId shard) const {
+    const auto entry = recovered_vote_states_.find(shard);
+    return entry == recovered_vote_states_.end() ? VoteState() : entry->second;
+  }
   // Records an epoch of an open batch.
   void record_append(ShardId shard, const Epoch& epoch);
   LogSequence submit_batch(LogBatch batch);
