@@ -129,16 +129,10 @@ RetentionPolicy apply_flags(const RetentionFlags& flags, RetentionPolicy policy)
     std::erase_if(policy.history, [&](const HistoryPolicy& other) { return other.prefix == history.prefix; });
     if (history.duration_us != 0) policy.history.push_back(history);
   }
-  // The shorter of two nested prefixes would silently override the longer retention.
-  for (const HistoryPolicy& inner : flags.history) {
-    for (const HistoryPolicy& outer : policy.history) {
-      if (inner.prefix.starts_with(outer.prefix) &&
-          (inner.duration_us == 0 || inner.duration_us > outer.duration_us)) {
-        throw std::runtime_error(fmt::format(
-            "the history {} cannot outlast {}, whose retention of {} includes it",
-            quote_argument(inner.prefix), quote_argument(outer.prefix), format_retention(outer.duration_us)));
-      }
-    }
+  // A policy has no entry for `forever`, so find_policy_error cannot see this conflict.
+  for (const HistoryPolicy& history : flags.history) {
+    if (const std::string error = find_nesting_error(policy, history); !error.empty())
+      throw std::runtime_error(error);
   }
   return policy;
 }

@@ -13,6 +13,16 @@ bool is_too_short(uint64_t duration_us) { return duration_us != 0 && duration_us
 
 }  // namespace
 
+std::string find_nesting_error(const RetentionPolicy& policy, const HistoryPolicy& inner) {
+  for (const HistoryPolicy& outer : policy.history) {
+    if (!inner.prefix.starts_with(outer.prefix)) continue;
+    if (inner.duration_us != 0 && inner.duration_us <= outer.duration_us) continue;
+    return fmt::format("the history {:?} cannot outlast {:?}, whose retention includes it", inner.prefix,
+                       outer.prefix);
+  }
+  return {};
+}
+
 std::string find_policy_error(const RetentionPolicy& policy) {
   if (is_too_short(policy.request_id_duration_us)) return "the retention of request ids must be at least 1s";
   if (is_too_short(policy.result_duration_us)) return "the retention of results must be at least 1s";
@@ -25,6 +35,7 @@ std::string find_policy_error(const RetentionPolicy& policy) {
                          kMaxItemBytes - kStampSuffixBytes);
     if (duration_us < kMinDurationUs)
       return fmt::format("the retention of the history {:?} must be at least 1s", prefix);
+    if (std::string error = find_nesting_error(policy, {prefix, duration_us}); !error.empty()) return error;
   }
   return {};
 }

@@ -39,6 +39,9 @@ struct RetentionPolicy {
 // Every checkpoint has all history prefixes that a policy has ever had.
 constexpr size_t kMaxHistoryPrefixCount = 64;
 
+// Returns an empty string unless a prefix of `policy` would make `inner` expire early. A duration of 0 in
+// `inner` means forever.
+std::string find_nesting_error(const RetentionPolicy& policy, const HistoryPolicy& inner);
 // Returns the field, the value and the limit if `policy` is invalid, and otherwise an empty string.
 std::string find_policy_error(const RetentionPolicy& policy);
 

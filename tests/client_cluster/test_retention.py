@@ -49,6 +49,13 @@ def test_retention_of_ids_is_refused_while_writes_lack_a_time(cluster):
     assert cluster.run_command("retention", "show").startswith("request-ids: forever\nresults: forever\n")
 
 
+def test_later_outer_prefix_cannot_shorten_a_stored_retention(new_cluster):
+    cluster, _ = new_cluster
+    cluster.run_command("retention", "set", "--history", "outer/ledger/=3650d", "--confirm")
+    output = cluster.run_command("retention", "set", "--history", "outer/=2s", "--confirm", expected_status=1)
+    assert "cannot outlast" in output
+
+
 @pytest.mark.parametrize(
     "arguments, message",
     [

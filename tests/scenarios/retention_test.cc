@@ -52,6 +52,20 @@ TEST_F(Retention, LateResendIsExpiredAlsoAfterARestartAndAfterTheRetentionIsRevo
   EXPECT_EQ(read_balances(), "90 110");
 }
 
+TEST_F(Retention, HorizonsDoNotGrowALogThatIsNotBeingApplied) {
+  set_all_stores_backlogged(true);
+  const auto count_epochs = [&] {
+    const uint64_t first_index = get_leader_status(kVirginia).last_index;
+    run_for(5s);
+    return get_leader_status(kVirginia).last_index - first_index;
+  };
+  const uint64_t idle_epoch_count = count_epochs();
+  set_policy({.request_id_duration_us = kRetentionUs / 10});
+  EXPECT_LE(count_epochs(), idle_epoch_count + 1);
+  set_all_stores_backlogged(false);
+  EXPECT_GT(count_epochs(), idle_epoch_count + 10);
+}
+
 TEST_F(Retention, WriteWithoutATimeIsExpiredUnlessItsIdIsStored) {
   ASSERT_EQ(send_once(kVirginia, make_payment(0)), "committed");
   set_policy({.request_id_duration_us = kRetentionUs});

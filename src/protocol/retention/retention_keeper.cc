@@ -32,7 +32,10 @@ void RetentionKeeper::on_heartbeat() {
     router_.send_to_leader(next_shard_, RetentionUpdate{record_.settings});
   }
   const std::optional<Duration> interval = get_advance_interval(record_.settings.policy);
-  if (interval && now - last_advance_time_ >= *interval && clock_.wall_clock > record_.trusted_clock)
+  // These records bypass admission, so they would otherwise outrun a slow replication without limit.
+  const bool is_previous_applied = applied_state_.get_retention().horizons.clock >= record_.horizons.clock;
+  if (is_previous_applied && interval && now - last_advance_time_ >= *interval &&
+      clock_.wall_clock > record_.trusted_clock)
     request_record();
   const std::optional<uint64_t> write_clock = find_due_purge(record_);
   if (!write_clock || builder_.get_clock() < *write_clock) return;

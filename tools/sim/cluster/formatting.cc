@@ -74,7 +74,8 @@ std::string format_answer(const Answer& answer) {
   if (verdict.outcome == Outcome::kRejected) {
     text += fmt::format(" {} at {}", get_name(verdict.reject_reason), verdict.failed_operation);
   }
-  if (verdict.outcome == Outcome::kAborted) text += fmt::format(" {}", get_name(verdict.abort_reason));
+  if (verdict.outcome == Outcome::kAborted)
+    text += fmt::format(" {} ({})", get_name(verdict.abort_reason), get_name(verdict.cause));
   return answer.is_duplicate ? text + " (duplicate)" : text;
 }
 
