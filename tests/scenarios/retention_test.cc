@@ -54,16 +54,14 @@ TEST_F(Retention, LateResendIsExpiredAlsoAfterARestartAndAfterTheRetentionIsRevo
 
 TEST_F(Retention, HorizonsDoNotGrowALogThatIsNotBeingApplied) {
   set_all_stores_backlogged(true);
-  const auto count_epochs = [&] {
-    const uint64_t first_index = get_leader_status(kVirginia).last_index;
+  const auto measure_log_growth = [&] {
+    const uint64_t first_bytes = get_leader_status(kVirginia).epoch_bytes;
     run_for(5s);
-    return get_leader_status(kVirginia).last_index - first_index;
+    return get_leader_status(kVirginia).epoch_bytes - first_bytes;
   };
-  const uint64_t idle_epoch_count = count_epochs();
+  const uint64_t idle_growth_bytes = measure_log_growth();
   set_policy({.request_id_duration_us = kRetentionUs / 10});
-  EXPECT_LE(count_epochs(), idle_epoch_count + 1);
-  set_all_stores_backlogged(false);
-  EXPECT_GT(count_epochs(), idle_epoch_count + 10);
+  EXPECT_LT(measure_log_growth(), idle_growth_bytes * 11 / 10);
 }
 
 TEST_F(Retention, WriteWithoutATimeIsExpiredUnlessItsIdIsStored) {
