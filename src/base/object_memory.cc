@@ -9,7 +9,8 @@ namespace tideline {
 namespace {
 
 constexpr std::align_val_t kChunkAlignment{ChunkArena::kChunkBytes};
-constexpr size_t kMaxFreeChunkCount = 1024;
+// Few enough that the chunks which were allocated before a huge page was available are soon replaced.
+constexpr size_t kMaxFreeChunkCount = 64;
 
 }  // namespace
 

@@ -13,6 +13,7 @@
 namespace tideline::replay {
 namespace {
 
+constexpr uint64_t kNodeCount = 5;
 constexpr uint64_t kMemoryBudgetBytes = uint64_t{8} << 30;
 
 Duration convert_seconds(double seconds) {
@@ -43,7 +44,8 @@ int run_program(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  configure_process_allocator(kMemoryBudgetBytes);
+  configure_process_allocator(kNodeCount * kMemoryBudgetBytes);
+  prefer_huge_pages();
   const std::filesystem::path directory = parent_directory / fmt::format("tideline-replay-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
   const ClusterConfig config = make_local_config(directory, {.shard_count = shard_count,

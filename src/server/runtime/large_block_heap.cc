@@ -4,22 +4,13 @@
 
 #include <algorithm>
 
+#include "server/runtime/address_space.h"
+
 namespace tideline {
-namespace {
 
-std::span<char> map_region(size_t size) {
-  void* start =
-      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (start == MAP_FAILED) return {};
-  // A huge page would make released pages resident again.
-  madvise(start, size, MADV_NOHUGEPAGE);
-  return {static_cast<char*>(start), size};
-}
-
-}  // namespace
-
+// A huge page would make released pages resident again.
 LargeBlockHeap::LargeBlockHeap(size_t region_bytes, size_t max_cached_bytes)
-    : region_(map_region(region_bytes)),
+    : region_(reserve_address_space(region_bytes, MADV_NOHUGEPAGE)),
       max_cached_page_count_(max_cached_bytes / kPageBytes),
       pages_(region_.size() / kPageBytes),
       block_page_counts_(pages_.size()) {}

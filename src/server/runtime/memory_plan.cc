@@ -32,6 +32,9 @@ constexpr uint64_t kInFlightBytesPerSend = 2048;
 // An open stream and its connection use a fraction of this.
 constexpr uint64_t kBudgetBytesPerStream = uint64_t{256} << 10;
 constexpr uint64_t kMinStreamLimit = 4096;
+// The HugePageHeap keeps the memory of its peak, for which a smaller budget has no slack.
+constexpr uint64_t kMinHugePageBudgetBytes = uint64_t{4} << 30;
+constexpr uint64_t kMaxHugePageBytes = uint64_t{1} << 30;
 
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -60,6 +63,10 @@ size_t MemoryPlan::get_max_replica_count() const {
 }
 
 uint64_t MemoryPlan::get_free_block_bytes() const { return pooled_bytes_ / 8; }
+
+uint64_t MemoryPlan::get_huge_page_bytes() const {
+  return budget_bytes_ < kMinHugePageBudgetBytes ? 0 : std::min(budget_bytes_ / 16, kMaxHugePageBytes);
+}
 
 ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replica_count,
                                           size_t worker_count) const {

@@ -19,6 +19,8 @@ class MemoryPlan {
   uint64_t get_grpc_bytes() const;
   // Returns the free memory that the heap of large blocks may keep.
   uint64_t get_free_block_bytes() const;
+  // Returns the limit of the HugePageHeap, which may be 0.
+  uint64_t get_huge_page_bytes() const;
   // Returns the most replicas whose write buffers the budget holds.
   size_t get_max_replica_count() const;
   // These lower the limits of their first argument to what the budget allows.

@@ -5,6 +5,7 @@
 #include <mimalloc.h>
 
 #include "base/prefetch.h"
+#include "server/runtime/huge_page_heap.h"
 #include "server/runtime/large_block_heap.h"
 #include "server/runtime/memory_plan.h"
 
@@ -19,6 +20,20 @@ constexpr size_t kRegionBytes = size_t{2} << 30;
 // Never destroyed, because blocks are freed until the process ends.
 LargeBlockHeap* large_block_heap = nullptr;
 std::span<char> large_block_region;
+HugePageHeap* huge_page_heap = nullptr;
+std::span<char> huge_page_region;
+// Null unless the thread has called prefer_huge_pages.
+thread_local HugePageHeap* thread_huge_page_heap = nullptr;
+
+bool contains_block(std::span<char> region, const void* block) {
+  return reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region.data()) < region.size();
+}
+
+// Returns null if the block has to come from another heap.
+void* try_allocate_in_huge_page(size_t size) {
+  if (size < HugePageHeap::kMinBlockBytes || size > HugePageHeap::kPageBytes / 2) return nullptr;
+  return thread_huge_page_heap != nullptr ? thread_huge_page_heap->allocate_block(size) : nullptr;
+}
 
 [[gnu::noinline]] void* allocate_large_block(size_t size) {
   void* block = large_block_heap != nullptr && size <= kMaxLargeBlockBytes
@@ -28,6 +43,7 @@ std::span<char> large_block_region;
 }
 
 void* allocate_memory(size_t size) {
+  if (void* block = try_allocate_in_huge_page(size)) return block;
   if (size >= kMinLargeBlockBytes) return allocate_large_block(size);
   void* block = mi_new(size);
   // The block still starts with its link in mimalloc's free list. The next allocation of this size has to
@@ -37,10 +53,16 @@ void* allocate_memory(size_t size) {
   return block;
 }
 
+void* allocate_aligned_memory(size_t size, std::align_val_t alignment) {
+  const auto alignment_bytes = static_cast<size_t>(alignment);
+  void* block = alignment_bytes <= size ? try_allocate_in_huge_page(size) : nullptr;
+  return block != nullptr ? block : mi_new_aligned(size, alignment_bytes);
+}
+
 void free_memory(void* block) {
-  const size_t offset =
-      reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(large_block_region.data());
-  if (offset < large_block_region.size()) [[unlikely]]
+  if (contains_block(huge_page_region, block)) [[unlikely]]
+    return huge_page_heap->free_block(block);
+  if (contains_block(large_block_region, block)) [[unlikely]]
     return large_block_heap->free_block(block);
   mi_free(block);
 }
@@ -57,9 +79,15 @@ int get_decommit_delay_ms(uint64_t memory_budget_bytes) {
 
 void configure_process_allocator(uint64_t memory_budget_bytes) {
   mi_option_set(mi_option_decommit_delay, get_decommit_delay_ms(memory_budget_bytes));
-  large_block_heap = new LargeBlockHeap(kRegionBytes, MemoryPlan(memory_budget_bytes).get_free_block_bytes());
+  const MemoryPlan plan(memory_budget_bytes);
+  large_block_heap = new LargeBlockHeap(kRegionBytes, plan.get_free_block_bytes());
   large_block_region = large_block_heap->get_region();
+  if (plan.get_huge_page_bytes() == 0) return;
+  huge_page_heap = new HugePageHeap(plan.get_huge_page_bytes());
+  huge_page_region = huge_page_heap->get_region();
 }
+
+void prefer_huge_pages() { thread_huge_page_heap = huge_page_heap; }
 
 }  // namespace tideline
 
@@ -70,8 +98,17 @@ void operator delete[](void* block) noexcept { tideline::free_memory(block); }
 void operator delete(void* block, size_t /*size*/) noexcept { tideline::free_memory(block); }
 void operator delete[](void* block, size_t /*size*/) noexcept { tideline::free_memory(block); }
 
+void* operator new(size_t size, std::align_val_t alignment) {
+  return tideline::allocate_aligned_memory(size, alignment);
+}
+void operator delete(void* block, std::align_val_t /*alignment*/) noexcept { tideline::free_memory(block); }
+void operator delete(void* block, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
+  tideline::free_memory(block);
+}
+
 #else
 
 void tideline::configure_process_allocator(uint64_t /*memory_budget_bytes*/) {}
+void tideline::prefer_huge_pages() {}
 
 #endif

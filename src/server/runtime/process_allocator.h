@@ -1,4 +1,5 @@
-// Replaces operator new: large blocks come from a LargeBlockHeap, and the others from mimalloc.
+// Replaces operator new: large blocks come from a LargeBlockHeap, the workers' medium blocks from a
+// HugePageHeap, and the others from mimalloc.
 #pragma once
 
 #include <cstdint>
@@ -8,5 +9,8 @@ namespace tideline {
 // Bounds the free memory that the allocators keep. Call it at most once, before the process starts a thread.
 // It does nothing in a build with a sanitizer.
 void configure_process_allocator(uint64_t memory_budget_bytes);
+
+// Makes the calling thread allocate from the HugePageHeap, if the budget has one.
+void prefer_huge_pages();
 
 }  // namespace tideline

@@ -8,6 +8,7 @@
 #include "base/affinity.h"
 #include "base/clock.h"
 #include "server/runtime/named_thread.h"
+#include "server/runtime/process_allocator.h"
 
 namespace tideline {
 namespace {
@@ -59,6 +60,7 @@ void WorkerPool::wake_worker(size_t worker_index) {
 }
 
 void WorkerPool::run_loop(size_t thread_index) {
+  prefer_huge_pages();
   IterationPacer pacer;
   size_t bound_thread_count = 0;
   bool has_backlog = false;
