@@ -36,7 +36,8 @@ grpc::Status call_method(const std::string& node_name, const std::shared_ptr<grp
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   grpc::Status status = (Stub(channel).*method)(&context, request, &response);
-  if (status.ok() || status.error_code() == grpc::UNAVAILABLE ||
+  // A node that stops cancels its calls.
+  if (status.ok() || status.error_code() == grpc::UNAVAILABLE || status.error_code() == grpc::CANCELLED ||
       status.error_code() == grpc::DEADLINE_EXCEEDED)
     return status;
   throw std::runtime_error(fmt::format(

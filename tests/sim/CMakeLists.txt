@@ -6,7 +6,7 @@ foreach(first_seed RANGE 1 1000 250)
   set_tests_properties(Simulator.SeedsFrom${first_seed} PROPERTIES LABELS sim TIMEOUT 900 PROCESSORS 2)
 endforeach()
 
-# Each planted bug must make a seed fail. The seeds above pass, so the bug is the cause. Any change of the protocol
+# Each planted bug must make a seed fail. Any change of the protocol
 # draws other schedules, so a bug that needs hundreds of seeds belongs among the scripted ones.
 set(bug_header ${PROJECT_SOURCE_DIR}/src/protocol/planted_bug.h)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${bug_header})
@@ -14,7 +14,7 @@ file(READ ${bug_header} bug_header_text)
 string(REGEX MATCHALL "  X\\([a-z_]+" bugs "${bug_header_text}")
 list(TRANSFORM bugs REPLACE "  X\\(" "")
 foreach(bug IN LISTS bugs)
-  add_test(NAME PlantedBug.${bug} COMMAND tideline-sim-bugs --bug ${bug} --count 3000 --jobs 2 --max-failures 1)
-  set_tests_properties(PlantedBug.${bug} PROPERTIES LABELS sim TIMEOUT 1800 PROCESSORS 2
-                       PASS_REGULAR_EXPRESSION "replay: [^\n]* --bug ${bug} --seed [0-9]+")
+  add_test(NAME PlantedBug.${bug}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_planted_bug.sh $<TARGET_FILE:tideline-sim-bugs> ${bug})
+  set_tests_properties(PlantedBug.${bug} PROPERTIES LABELS sim TIMEOUT 1800 PROCESSORS 2)
 endforeach()
