@@ -43,14 +43,14 @@ struct NodeMemoryLimits {
 };
 
 struct NodeMemory {
-  NodeMemory(const NodeMemoryLimits& limits, const Topology& topology)
-      : leaders(limits.leader_bytes, topology.shards.size()),
-        followers(limits.follower_bytes, topology.shards.size()),
-        retained_results(limits.retained_result_bytes, topology.shards.size()),
-        write_results(limits.write_result_bytes, topology.shards.size()),
+  explicit NodeMemory(const NodeMemoryLimits& limits)
+      : leaders(limits.leader_bytes, kMaxShardCount),
+        followers(limits.follower_bytes, kMaxShardCount),
+        retained_results(limits.retained_result_bytes, kMaxShardCount),
+        write_results(limits.write_result_bytes, kMaxShardCount),
         // The last holder stands for the gateways.
-        snapshot_reads(limits.snapshot_read_bytes, topology.shards.size() + 1),
-        loaded_values(limits.loaded_value_bytes, topology.shards.size()),
+        snapshot_reads(limits.snapshot_read_bytes, kMaxShardCount + 1),
+        loaded_values(limits.loaded_value_bytes, kMaxShardCount),
         epoch_packets(limits.epoch_packet_bytes, kMaxNodeCount),
         control_packets(limits.control_packet_bytes, kMaxNodeCount) {}
 

@@ -21,7 +21,6 @@
 namespace tideline {
 
 constexpr int kConfigFormatVersion = 1;
-constexpr int kMaxShardCount = 4096;
 constexpr int kMaxThreadCount = 256;
 constexpr int kMinDatagramBytes = 1200;
 constexpr int kMaxDatagramBytes = 65'000;

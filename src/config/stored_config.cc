@@ -49,7 +49,7 @@ std::string find_prefix_conflict(const SiteConfig& site, const Topology& topolog
 ClusterConfig apply_topology(const ClusterConfig& config, const Topology& topology) {
   ClusterConfig merged = config;
   merged.stored_topology = topology;
-  merged.shard_count = static_cast<int>(topology.shards.size());
+  merged.shard_count = static_cast<int>(topology.get_bucket_count());
   merged.shard_placements.clear();
   merged.sites.clear();
   merged.nodes.clear();
@@ -89,8 +89,8 @@ std::string find_peer_address(const ClusterConfig& config, NodeId sender, const 
 }
 
 std::string find_topology_conflict(const ClusterConfig& config, const Topology& topology) {
-  if (config.shard_count != std::ssize(topology.shards))
-    return fmt::format("shard_count is {}, not {}", topology.shards.size(), config.shard_count);
+  if (std::cmp_not_equal(config.shard_count, topology.get_bucket_count()))
+    return fmt::format("shard_count is {}, not {}", topology.get_bucket_count(), config.shard_count);
   for (const SiteConfig& site : config.sites) {
     if (std::string conflict = find_prefix_conflict(site, topology); !conflict.empty()) return conflict;
   }

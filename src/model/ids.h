@@ -19,6 +19,7 @@ using EpochIndex = uint64_t;
 constexpr NodeId kNoNode = UINT16_MAX;
 // Removed nodes count too, because they keep their ids.
 constexpr int kMaxNodeCount = 1024;
+constexpr int kMaxShardCount = 4096;
 constexpr int kReplicaCount = 3;
 
 }  // namespace tideline

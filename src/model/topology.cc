@@ -12,7 +12,7 @@ namespace {
 bool has_valid_ids(const Topology& topology) {
   const auto is_site = [&](SiteId site) { return site < topology.sites.size(); };
   const auto is_node = [&](NodeId node) { return topology.has_node(node); };
-  const auto is_shard = [&](ShardId shard) { return shard < topology.shards.size(); };
+  const auto is_bucket = [&](ShardId shard) { return shard < topology.get_bucket_count(); };
   const auto is_valid_shard = [&](const Topology::Shard& shard) {
     return std::ranges::all_of(shard.replicas, is_node) && is_site(shard.home_site) &&
            std::ranges::all_of(shard.permitted_sites, is_site) &&
@@ -22,9 +22,10 @@ bool has_valid_ids(const Topology& topology) {
            (shard.preferred_sites.empty() || shard.preferred_sites.size() == kReplicaCount);
   };
   const auto is_valid_route = [&](const Topology::Route& route) {
-    return !route.shards.empty() && std::ranges::all_of(route.shards, is_shard);
+    return !route.shards.empty() && std::ranges::all_of(route.shards, is_bucket);
   };
-  return topology.nodes.size() <= kMaxNodeCount && !topology.shards.empty() &&
+  return topology.nodes.size() <= kMaxNodeCount && topology.shards.size() <= kMaxShardCount &&
+         topology.splits.is_valid(topology.shards.size()) &&
          std::ranges::all_of(topology.nodes, is_site, &Topology::Node::site) &&
          std::ranges::all_of(topology.shards, is_valid_shard) &&
          std::ranges::all_of(topology.routes, is_valid_route);
@@ -57,8 +58,9 @@ ShardId Topology::find_shard(std::string_view partition, uint64_t partition_hash
     const bool is_longer = match == nullptr || route.prefix.size() > match->prefix.size();
     if (is_longer && partition.starts_with(route.prefix)) match = &route;
   }
-  if (match == nullptr) return static_cast<ShardId>(partition_hash % shards.size());
-  return match->shards[partition_hash % match->shards.size()];
+  const ShardId bucket = match == nullptr ? static_cast<ShardId>(partition_hash % get_bucket_count())
+                                          : match->shards[partition_hash % match->shards.size()];
+  return splits.get_count() == 0 ? bucket : splits.find_owner(bucket, partition, partition_hash);
 }
 
 NodeId Topology::find_node(std::string_view name) const {
@@ -98,7 +100,7 @@ void Topology::set_replicas(ShardId shard, const ReplicaNodes& replicas) {
 }
 
 std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) const {
-  std::vector<uint16_t> workers(shards.size());
+  std::vector<uint16_t> workers(kMaxShardCount);
   int next_worker = 0;
   for (const int replica_index : {0, 1, 2, -1}) {
     for (size_t shard = 0; shard < shards.size(); ++shard) {
@@ -106,6 +108,8 @@ std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) co
       workers[shard] = static_cast<uint16_t>(next_worker++ % worker_count);
     }
   }
+  for (size_t shard = shards.size(); shard < workers.size(); ++shard)
+    workers[shard] = static_cast<uint16_t>(next_worker++ % worker_count);
   return workers;
 }
 
@@ -125,7 +129,10 @@ bool Topology::is_successor_of(const Topology& earlier) const {
     return before.name == after.name && before.site == after.site && before.membership <= after.membership;
   };
   return version > earlier.version && cluster_version >= earlier.cluster_version &&
-         compute_fingerprint() == earlier.compute_fingerprint() && shards.size() >= earlier.shards.size() &&
+         compute_fingerprint() == earlier.compute_fingerprint() &&
+         get_bucket_count() == earlier.get_bucket_count() &&
+         std::ranges::mismatch(earlier.splits.list_splits(), splits.list_splits()).in1 ==
+             earlier.splits.list_splits().end() &&
          std::ranges::mismatch(earlier.sites, sites).in1 == earlier.sites.end() &&
          std::ranges::mismatch(earlier.nodes, nodes, is_same_node).in1 == earlier.nodes.end();
 }

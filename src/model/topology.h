@@ -11,6 +11,7 @@
 
 #include "base/cluster_version.h"
 #include "model/ids.h"
+#include "model/split_tree.h"
 
 namespace tideline {
 
@@ -103,14 +104,17 @@ struct Topology {
   std::vector<Site> sites;
   std::vector<Node> nodes;
   std::vector<Shard> shards;
-  // The longest matching prefix applies. A partition that matches none is hashed over all shards.
+  // The longest matching prefix applies. A partition that matches none is hashed over all buckets.
   std::vector<Route> routes;
   // Each change adds 1. It is 0 in a topology that is derived from a cluster file, and 1 after `init`.
   uint64_t version = 0;
   ClusterVersion cluster_version = kOldestClusterVersion;
   // compute_fingerprint of the first version, if this is a later one.
   uint64_t original_fingerprint = 0;
+  SplitTree splits;
 
+  // The buckets are the shards that the cluster was created with. All later shards result from their splits.
+  size_t get_bucket_count() const { return shards.size() - splits.get_count(); }
   ShardId find_shard(std::string_view partition) const;
   // `partition_hash` is hash_bytes(partition).
   ShardId find_shard(std::string_view partition, uint64_t partition_hash) const;
@@ -128,7 +132,8 @@ struct Topology {
   // True if `node` exists and is not removed.
   bool has_node(NodeId node) const { return node < nodes.size() && !nodes[node].is_removed(); }
   // Returns the worker of `node` for each shard: the owner of its replica, or else the preferred gateway.
-  // Home shards are spread first, because leaders do most of the work.
+  // Home shards are spread first, because leaders do most of the work. The result covers all possible shards,
+  // so that later splits do not change it.
   std::vector<uint16_t> assign_workers(NodeId node, int worker_count) const;
   // Returns a hash of what peers and stored data must agree on: the node ids, the placement of replicas and
   // the mapping of partitions in the first version. All versions of a topology have the same.
@@ -141,7 +146,7 @@ struct Topology {
   void visit_fields(auto& visit) {
     visit(cluster_version);
     visit.set_version(cluster_version);
-    visit(version, original_fingerprint, sites, nodes, shards, routes);
+    visit(version, original_fingerprint, sites, nodes, shards, routes, splits);
   }
 };
 

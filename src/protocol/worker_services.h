@@ -14,7 +14,7 @@ struct WorkerServices {
         options(config.options),
         node(config.node),
         memory(config.memory != nullptr ? config.memory
-                                        : std::make_shared<NodeMemory>(options.memory_limits, topology)),
+                                        : std::make_shared<NodeMemory>(options.memory_limits)),
         clock{.now = now},
         random(config.random_seed),
         disk_space(topology.nodes.size()),

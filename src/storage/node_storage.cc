@@ -276,7 +276,7 @@ class DiskNodeStorage final : public NodeStorage {
     KnownDamage damage{.segment_number = reported.segment_number, .is_record_lost = !record_};
     std::map<ShardId, ShardLog> shard_logs;
     // A shard without a replica has only the vote state of an arbiter.
-    for (ShardId shard = 0; shard < shard_workers_.size(); ++shard) shard_logs[shard];
+    for (ShardId shard = 0; shard < config_.location.topology->shards.size(); ++shard) shard_logs[shard];
     for (const ShardId shard : directory_.get_shards()) {
       ShardLog& log = shard_logs[shard];
       if (reported.shard == shard || !try_open_store(shard)) {

@@ -17,11 +17,6 @@ class OutboxTest : public testing::Test, protected WorkerHost {
 
   OutboxTest() { set_connected_nodes({0, 1, 2, 3}); }
 
-  static Topology make_topology() {
-    Topology topology;
-    topology.nodes.resize(kNodeCount);
-    return topology;
-  }
   void set_connected_nodes(std::initializer_list<NodeId> nodes) {
     std::vector<LinkState> links(kNodeCount);
     for (const NodeId node : nodes) links[node].is_connected = true;
@@ -42,7 +37,7 @@ class OutboxTest : public testing::Test, protected WorkerHost {
   void stop_node(std::string_view /*reason*/) override {}
 
   const NodeMemoryLimits limits_{.control_packet_bytes = kPoolBytes};
-  const std::shared_ptr<NodeMemory> memory_ = std::make_shared<NodeMemory>(limits_, make_topology());
+  const std::shared_ptr<NodeMemory> memory_ = std::make_shared<NodeMemory>(limits_);
   ClusterView cluster_view_{kNodeCount, 1, std::chrono::seconds(1)};
   Outbox outbox_{cluster_view_, memory_, limits_, kNodeCount, 0, 0, {0}};
   std::string sent_bytes_;

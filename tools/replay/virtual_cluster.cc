@@ -169,7 +169,7 @@ VirtualCluster::VirtualCluster(const ClusterConfig& config)
         .node = id,
         .worker_count = worker_count,
         .start = {index + 1, node.storage->get_incarnations(), node.storage->get_waiver()}};
-    worker_config.memory = std::make_shared<NodeMemory>(worker_config.options.memory_limits, topology_);
+    worker_config.memory = std::make_shared<NodeMemory>(worker_config.options.memory_limits);
     for (; worker_config.worker_index < worker_count; ++worker_config.worker_index) {
       worker_config.random_seed = index * worker_count + worker_config.worker_index + 1;
       node.workers.emplace_back(worker_config, *node.storage, node.links, now_, answers_);

@@ -26,6 +26,7 @@ struct Outbox::LargePacket {
 };
 
 void Outbox::set_nodes(const Topology& topology) {
+  shard_count_ = topology.shards.size();
   const size_t node_count = topology.nodes.size();
   packets_.resize(node_count);
   relayed_packets_.resize(node_count);

@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,7 @@ struct Report;
 
 // True if a message with `envelope` is for `worker_index` of the node that has `shard_workers`.
 inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index,
-                          const std::vector<uint16_t>& shard_workers) {
+                          std::span<const uint16_t> shard_workers) {
   const Route route = envelope.get_schema().route;
   if (route == Route::kAllWorkers) return true;
   if (route == Route::kGateway) return envelope.target == worker_index;
@@ -104,7 +105,7 @@ class Outbox {
 
   // True if a message with `envelope` that arrives at this node is for this worker.
   bool is_for_this_worker(const Envelope& envelope) const {
-    return is_for_worker(envelope, worker_index_, shard_workers_);
+    return is_for_worker(envelope, worker_index_, std::span(shard_workers_).first(shard_count_));
   }
   bool has_loopback_messages() const { return !loopback_.is_empty() || !closed_loopback_.empty(); }
   // Returns the size of the packet that take_loopback_messages would return.
@@ -175,6 +176,8 @@ class Outbox {
   NodeId node_;
   uint16_t worker_index_;
   std::vector<uint16_t> shard_workers_;
+  // A message for a shard that the topology does not have yet is for no worker.
+  size_t shard_count_ = 0;
   std::vector<LanePackets> packets_;
   std::vector<std::shared_ptr<LargePacket>> large_packets_;
   std::vector<LanePackets> relayed_packets_;

@@ -261,7 +261,7 @@ bool SnapshotGateway::charge_results(Send& send, std::string_view results) {
   const size_t byte_count = send.results.size() + results.size();
   const bool must_wait = send.verdict.outcome == Outcome::kSnapshot && send.pending_part_count > 1;
   if (!must_wait || byte_count <= kSmallOutputBytes || byte_count > kMaxResultBytes) return true;
-  const size_t holder = context_.topology.shards.size();
+  const size_t holder = kMaxShardCount;
   // Its own results must not refuse a read.
   send.charge.reset();
   const bool has_capacity = pool_.has_capacity(holder);

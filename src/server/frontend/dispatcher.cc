@@ -60,8 +60,8 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
       reserve_(get_frontend_share(runtime, limits_.node_in_flight)),
       token_codec_(runtime.get_config().cluster_id),
-      parser_(token_codec_, runtime.get_topology().shards.size()),
-      encoder_(token_codec_, runtime.get_topology().shards.size()),
+      parser_(token_codec_, runtime.get_topology().get_bucket_count()),
+      encoder_(token_codec_, runtime.get_topology().get_bucket_count()),
       open_batches_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {

@@ -107,7 +107,7 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       topology_(config_.make_topology()),
       shard_workers_(topology_.assign_workers(options_.node, get_node_config().resources.worker_threads)),
       buffer_pool_(options_.limits.node_buffer_bytes),
-      large_request_pool_(options_.limits.large_request_bytes, topology_.shards.size()),
+      large_request_pool_(options_.limits.large_request_bytes, kMaxShardCount),
       queued_result_limit_(options_.limits.node_buffer_bytes),
       tick_clock_(options_.limits.min_tick_period, count_worker_cores(get_node_config().resources)),
       answer_queues_(get_node_config().resources.frontend_threads + 1),
@@ -253,7 +253,7 @@ void NodeRuntime::start_workers() {
   const ProtocolOptions protocol_options =
       MemoryPlan(get_node_config().resources.memory_budget_bytes)
           .limit_options(config_.protocol, replica_count, workers_.size());
-  const auto memory = std::make_shared<NodeMemory>(protocol_options.memory_limits, topology_);
+  const auto memory = std::make_shared<NodeMemory>(protocol_options.memory_limits);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const WorkerConfig worker_config{.topology = &topology_,
                                      .options = protocol_options,

@@ -13,6 +13,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "model/partition_set.h"
 #include "ports/shard_store.h"
 
 namespace tideline {
@@ -26,14 +27,6 @@ constexpr Tree get_tree(RowKind kind) { return is_request_row(kind) ? kRequestTr
 
 // No request id has this length.
 constexpr char kShadowKeyTag = 0;
-
-// The first bytes of an item's stored key.
-using PartitionTag = uint32_t;
-
-// All bits contribute, because the partitions of one shard may agree in some of them.
-constexpr PartitionTag make_partition_tag(uint64_t partition_hash) {
-  return (partition_hash * 0x9E3779B97F4A7C15) >> 32;
-}
 
 // A stored key exceeds its partition and item by at most this.
 constexpr size_t kMaxKeyOverheadBytes = sizeof(PartitionTag) + kMaxVarintBytes;

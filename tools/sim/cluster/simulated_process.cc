@@ -18,7 +18,7 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
       start_{cluster.environment.random.draw_bits() | 1, disk.incarnations, waiver},
       topology_(disk.topology.value_or(cluster.spec.get_first_topology())),
       worker_indexes_(topology_.assign_workers(node, cluster.spec.worker_counts[node])),
-      memory_(std::make_shared<NodeMemory>(cluster.spec.options.memory_limits, cluster.spec.topology)),
+      memory_(std::make_shared<NodeMemory>(cluster.spec.options.memory_limits)),
       sessions_({.topology = &topology_,
                  .node = node,
                  .process = start_.process,
@@ -85,6 +85,7 @@ void SimulatedProcess::start_workers() {
                                    start_.get_incarnation());
   const ClusterSpec& spec = cluster_.spec;
   const uint16_t worker_count = spec.worker_counts[storage_.node];
+  worker_indexes_ = topology_.assign_workers(storage_.node, worker_count);
   for (uint16_t index = 0; index < worker_count; ++index) {
     const WorkerConfig config{&topology_,
                               spec.options,

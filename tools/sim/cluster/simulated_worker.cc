@@ -16,7 +16,7 @@ SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& 
       log_(storage, node_log, [this] { request_iteration(); }) {
   const std::vector<uint16_t> owners = config.topology->assign_workers(node_, config.worker_count);
   std::vector<ReplicaDisk> disks;
-  for (ShardId shard = 0; shard < owners.size(); ++shard) {
+  for (ShardId shard = 0; shard < config.topology->shards.size(); ++shard) {
     if (owners[shard] == config.worker_index && storage.disk.has_replica(shard))
       disks.push_back(open_store(shard));
   }
