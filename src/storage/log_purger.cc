@@ -9,14 +9,13 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_
   }
   Scopes scopes;
   bool needs_round = false;
-  for (const ShardId shard : stores.list_shards()) {
-    stores.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
-      const std::shared_ptr<const Version> version = store.get_durable_version();
-      const PurgeScope scope = scopes[shard] = version->horizons->purge;
-      if (purged_scopes_[shard] > version->purged_scope) store.complete_purge(purged_scopes_[shard]);
-      needs_round |= scope > std::max(version->purged_scope, purged_scopes_[shard]);
-    });
-  }
+  stores.visit_stores([&](DiskShardStore& store, const StoreContext& context) {
+    const std::shared_ptr<const Version> version = store.get_durable_version();
+    const PurgeScope scope = scopes[context.id] = version->horizons->purge;
+    const PurgeScope log_scope = purged_scopes_[context.id];
+    if (log_scope > version->purged_scope) store.complete_purge(log_scope);
+    needs_round |= scope > std::max(version->purged_scope, log_scope);
+  });
   if (!needs_round || round_) return;
   log.start_purge();
   round_ = {std::move(scopes), now + grace_period_};

@@ -20,7 +20,8 @@ class LogPurger {
   void advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_point now);
 
  private:
-  using Scopes = std::map<ShardId, PurgeScope>;
+  // By StoreContext::id, because a store that replaces another may write the purged epochs to the log again.
+  using Scopes = std::map<uint64_t, PurgeScope>;
   struct Round {
     // The purges whose checkpoints were durable when it began.
     Scopes scopes;

@@ -153,6 +153,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("log_syncs_total", "Syncs of the log.", log.sync_count);
     add("log_sync_seconds_total", "Time spent writing and syncing the log.", log.sync_seconds);
     add("log_retained_bytes", "Size of the log on disk.", log.retained_bytes);
+    add("log_catch_up_bytes", "Size of the older epochs that are kept on disk for copies that lack them.",
+        log.catch_up_bytes);
     add("log_memory_bytes", "Memory of the log's index and unsynced batches.", log.memory_bytes);
     add("store_checkpoints_total", "Completed checkpoints.", store.checkpoint_count);
     add("store_compactions_total", "Completed compactions.", store.compaction_count);
@@ -237,7 +239,10 @@ class DiskNodeStorage final : public NodeStorage {
     };
     const Path log_directory = directory_.get_log_directory();
     const bool is_log_full = is_full(log_directory);
-    if (is_log_full) remove_path(NodeLog::get_retired_path(log_directory));
+    if (is_log_full) {
+      remove_path(NodeLog::get_retired_path(log_directory));
+      CatchUpFiles::remove_all_files(log_directory);
+    }
     std::map<ShardId, EpochIndex> checkpoint_indexes;
     for (const ShardId shard : directory_.get_shards()) {
       const Path path = directory_.get_store_directory(shard);
@@ -374,6 +379,14 @@ class DiskNodeStorage final : public NodeStorage {
         .is_volume_nearly_full = [this] { return is_log_volume_nearly_full(); },
         .can_retain_epochs =
             [this] { return get_available_log_bytes() >= 2 * context_.get_log_margin_bytes(); },
+        .get_store_bytes =
+            [this](ShardId shard) {
+              uint64_t byte_count = 0;
+              stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+                byte_count = store.get_durable_version()->get_table_bytes();
+              });
+              return byte_count;
+            },
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
         .request_checkpoint =

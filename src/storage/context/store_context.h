@@ -9,6 +9,7 @@
 #include "storage/context/compaction_pacer.h"
 #include "storage/context/completed_read_limiter.h"
 #include "storage/context/space_ledger.h"
+#include "storage/io/checksum.h"
 #include "storage/io/file_owner.h"
 #include "storage/io/thread_pool.h"
 #include "storage/memory_budget.h"
@@ -101,6 +102,8 @@ struct StoreContext {
   SortMemory take_sort_memory();
   void recycle_sort_memory(SortMemory memory);
 
+  // Differs for each store that the node opens, also if it replaces one of the same shard.
+  const uint64_t id = generate_unique_id();
   FileSystem& file_system;
   // Set before any store is opened.
   FileOwner& file_owner;

@@ -46,6 +46,21 @@ std::optional<Frame> parse_frame(std::string_view segment, size_t offset, std::o
   return parse_frame_bytes(segment.substr(std::min(offset, segment.size())), offset, salt);
 }
 
+FrameHeader read_frame_header(DirectReader& reader, uint64_t offset) {
+  FrameHeader header;
+  reader.read_bytes(offset, sizeof(header)).copy(reinterpret_cast<char*>(&header), sizeof(header));
+  return header;
+}
+
+Frame read_frame(DirectReader& reader, const Path& path, uint64_t offset, uint64_t end_offset,
+                 std::optional<uint64_t> salt) {
+  const size_t size =
+      std::min(get_frame_size(read_frame_header(reader, offset).body_size), end_offset - offset);
+  const std::optional<Frame> frame = parse_frame_bytes(reader.read_bytes(offset, size), offset, salt);
+  if (!frame) throw_corruption(path, "invalid frame at offset {1} of {0}", offset);
+  return *frame;
+}
+
 void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offset,
                     absl::FunctionRef<void(size_t)> on_read) {
   constexpr size_t kWindowBytes = size_t{256} << 10;
@@ -53,12 +68,8 @@ void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offs
   DirectReader reader(file_system, path, kWindowBytes);
   std::optional<uint64_t> salt;
   for (uint64_t offset = 0; offset < end_offset;) {
-    FrameHeader header;
-    reader.read_bytes(offset, sizeof(header)).copy(reinterpret_cast<char*>(&header), sizeof(header));
-    const size_t size = std::min(get_frame_size(header.body_size), end_offset - offset);
-    if (!parse_frame_bytes(reader.read_bytes(offset, size), offset, salt)) {
-      throw_corruption(path, "invalid frame at offset {1} of {0}", offset);
-    }
+    const FrameHeader header = read_frame(reader, path, offset, end_offset, salt).header;
+    const size_t size = get_frame_size(header.body_size);
     salt = header.salt;
     offset += size;
     on_read(size);

@@ -14,6 +14,8 @@
 
 namespace tideline {
 
+class DirectReader;
+
 // A frame is the unit of one write and one sync. It starts at a page boundary, so that a write never touches
 // a page of an earlier frame.
 struct FrameHeader {
@@ -40,6 +42,12 @@ constexpr size_t get_frame_size(size_t body_size) {
 std::string_view seal_frame(char* frame, FrameHeader header);
 // Returns the frame at `offset` of `segment` if it is intact and, if `salt` is given, has that salt.
 std::optional<Frame> parse_frame(std::string_view segment, size_t offset, std::optional<uint64_t> salt);
+// It is not verified, and is zero beyond the end of the file.
+FrameHeader read_frame_header(DirectReader& reader, uint64_t offset);
+// Returns the frame at `offset` of the file at `path`, valid until the next read. Throws corruption unless it
+// is intact, ends by `end_offset` and, if `salt` is given, has that salt.
+Frame read_frame(DirectReader& reader, const Path& path, uint64_t offset, uint64_t end_offset,
+                 std::optional<uint64_t> salt);
 // Reads the frames before `end_offset` from the disk, and throws corruption if one is invalid. Passes the
 // size of each to `on_read`.
 void verify_segment(FileSystem& file_system, const Path& path, uint64_t end_offset,

@@ -68,16 +68,6 @@ uint64_t LogIndex::remove_oldest_segment() {
   return number;
 }
 
-void LogIndex::mark_needed(ShardId shard, EpochIndex index,
-                           std::chrono::steady_clock::time_point needed_until) {
-  const ShardLog& log = shards.at(shard);
-  if (index > log.last_index) {
-    segments.back().needed_until = needed_until;
-  } else if (const EpochLocation* location = log.find_location(index)) {
-    segments[get_segment(*location).number - segments.front().number].needed_until = needed_until;
-  }
-}
-
 const Segment& LogIndex::get_segment(const EpochLocation& location) const {
   return segments[location.segment - static_cast<uint32_t>(segments.front().number)];
 }

@@ -3,7 +3,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <chrono>
 #include <deque>
 #include <map>
 
@@ -64,8 +63,6 @@ struct Segment {
   uint64_t start_position = 0;
   // The offset after the last frame.
   uint64_t end_offset = 0;
-  // Until then, a follower that catches up is expected to read this segment and the later ones.
-  std::chrono::steady_clock::time_point needed_until{};
 };
 
 struct LogIndex {
@@ -83,9 +80,6 @@ struct LogIndex {
                  absl::FunctionRef<void(const LogRecord&)> on_record);
   // Returns the number of the removed segment.
   uint64_t remove_oldest_segment();
-  // Sets needed_until of the segment with the shard's epoch `index`, or of the last if it is yet to be
-  // written.
-  void mark_needed(ShardId shard, EpochIndex index, std::chrono::steady_clock::time_point needed_until);
 
   const Segment& get_segment(const EpochLocation& location) const;
   uint64_t get_end_position() const;

@@ -28,9 +28,9 @@ constexpr size_t kMaxRelocatedBytes = size_t{1} << 30;
 // Bounds the memory of the write buffers and the time of a restart, whatever the retention and the budget.
 constexpr size_t kMaxCheckpointPeriodBytes = size_t{1} << 30;
 constexpr size_t kPacingStepsPerPeriod = 512;
-// The log may grow to this multiple of its retention for a follower that catches up, and beyond that by half
-// of the spare disk space. Any fixed limit would be too short for some snapshot, which then needs another.
-constexpr size_t kCatchUpRetentionFactor = 4;
+// Epochs that are being read may take this multiple of the retention, and beyond that half of the spare disk
+// space. Any fixed limit would be too short for some snapshot, which then needs another.
+constexpr size_t kCatchUpRetentionFactor = 3;
 
 }  // namespace
 
@@ -51,6 +51,7 @@ NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileS
       retirement_pool_({.thread_name = "log-retire"}, stop_signal) {
   recovered_logs_ =
       recover_log(file_system_, config_.directory, index_, writer_, local_witness_, config_.known_damage);
+  catch_up_log_.emplace(file_system_, config_.directory, config_.owner, segment_bytes_, index_, index_mutex_);
   synced_sequence_ = submitted_sequence_ = index_.sequence;
   writer_thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "log-write");
@@ -261,8 +262,7 @@ void NodeLog::release_old_epochs(ShardId shard, bool needs_oldest_segment) {
 }
 
 void NodeLog::retain_epochs(ShardId shard, EpochIndex first_index) {
-  const std::lock_guard lock(index_mutex_);
-  index_.mark_needed(shard, first_index, Clock::now() + config_.catch_up_timeout);
+  catch_up_log_->add_lease(shard, first_index, Clock::now() + config_.catch_up_timeout);
 }
 
 void NodeLog::start_retirement() {
@@ -270,6 +270,7 @@ void NodeLog::start_retirement() {
 }
 
 void NodeLog::start_purge() {
+  catch_up_log_->start_purge();
   const std::lock_guard lock(index_mutex_);
   purge_ = Purge();
   is_purge_roll_due_ = true;
@@ -292,6 +293,15 @@ bool NodeLog::finish_purge() {
   return false;
 }
 
+CatchUpLog::NeededIndexes NodeLog::trim_catch_up_log() {
+  CatchUpLog::Limits limits{.get_snapshot_bytes = config_.get_store_bytes};
+  if (config_.can_retain_epochs()) {
+    limits.awaiting_bytes = config_.get_spare_bytes();
+    limits.leased_bytes = limits.awaiting_bytes + kCatchUpRetentionFactor * config_.retention_bytes;
+  }
+  return catch_up_log_->remove_unneeded_files(limits);
+}
+
 void NodeLog::retire_segments() {
   const Path spare_path = SegmentWriter::get_spare_path(config_.directory);
   const Path retired_path = get_retired_path(config_.directory);
@@ -300,26 +310,25 @@ void NodeLog::retire_segments() {
     const size_t advance_bytes = path_exists(spare_path) ? 0 : segment_bytes_;
     const bool needs_spare_file = advance_bytes > 0 && config_.is_volume_nearly_full();
     const uint64_t retention_bytes = needs_spare_file ? 0 : config_.retention_bytes;
-    const uint64_t catch_up_bytes =
-        config_.can_retain_epochs()
-            ? kCatchUpRetentionFactor * config_.retention_bytes + config_.get_spare_bytes()
-            : retention_bytes;
-    std::unique_lock retirement_lock(retirement_mutex_);
     std::unique_lock lock(index_mutex_);
-    const uint64_t max_bytes =
-        Clock::now() < index_.segments.front().needed_until ? catch_up_bytes : retention_bytes;
-    const bool is_over_limit = index_.get_retained_bytes() + advance_bytes > max_bytes ||
+    const bool is_over_limit = index_.get_retained_bytes() + advance_bytes > retention_bytes ||
                                index_.get_memory_bytes() > config_.budget.log_index;
-    const bool is_purging = purge_ && purge_->is_removing;
-    if (is_purging && index_.segments.front().number >= purge_->segment_number) {
-      lock.unlock();
+    const uint64_t purge_number = purge_ && purge_->is_removing ? purge_->segment_number : 0;
+    const bool has_purged_segment = index_.segments.front().number < purge_number;
+    const bool is_due = (is_over_limit || has_purged_segment) && !index_.is_oldest_segment_pinned();
+    lock.unlock();
+    const CatchUpLog::NeededIndexes needed_indexes = trim_catch_up_log();
+    if (purge_number != 0 && !has_purged_segment && !catch_up_log_->has_purged_epochs()) {
       remove_path(spare_path);
       sync_directory(file_system_, config_.directory);
       lock.lock();
       return purge_.reset();
     }
-    const bool is_purged = is_purging && Clock::now() >= index_.segments.front().needed_until;
-    if ((!is_over_limit && !is_purged) || index_.is_oldest_segment_pinned()) return;
+    if (!is_due) return;
+    catch_up_log_->copy_oldest_segment(needed_indexes);
+    std::unique_lock retirement_lock(retirement_mutex_);
+    lock.lock();
+    if (index_.is_oldest_segment_pinned()) return;
     const Path path = get_segment_path(config_.directory, index_.remove_oldest_segment());
     lock.unlock();
     retirement_lock.unlock();
@@ -341,15 +350,33 @@ void NodeLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes
                          std::function<void(LogRead)> on_read) {
   read_pool_.post_task([=, this, on_read = std::move(on_read)] {
     retain_epochs(shard, first_index);
-    LogRead read{shard, first_index, {}};
-    for (const std::string& bytes : read_records(shard, first_index, max_bytes)) {
+    on_read({shard, first_index, read_epochs(shard, first_index, max_bytes)});
+  });
+}
+
+std::vector<Epoch> NodeLog::read_epochs(ShardId shard, EpochIndex first_index, size_t max_bytes) {
+  std::vector<Epoch> epochs;
+  // A read of catch-up files ends with its file.
+  for (size_t total_bytes = 0; total_bytes <= max_bytes / 2;) {
+    std::vector<Epoch> part;
+    for (const std::string& bytes :
+         read_records(shard, first_index + epochs.size(), max_bytes - total_bytes)) {
       LogRecord record;
       // The index has decoded these bytes, and read_records has compared their checksum with its own.
       TIDELINE_CHECK(decode(bytes, record));
-      read.epochs.push_back(record.copy_epoch());
+      part.push_back(record.copy_epoch());
     }
-    on_read(std::move(read));
-  });
+    const bool is_in_segments = !part.empty();
+    if (!is_in_segments)
+      part = catch_up_log_->read_epochs(shard, first_index + epochs.size(), max_bytes - total_bytes);
+    for (const Epoch& epoch : part) {
+      total_bytes += epoch.payload->size();
+      if (!epochs.empty() && total_bytes > max_bytes) return epochs;
+      epochs.push_back(epoch);
+    }
+    if (is_in_segments || part.empty()) break;
+  }
+  return epochs;
 }
 
 std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_index, size_t max_bytes) {
@@ -406,6 +433,7 @@ void NodeLog::set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIn
     index_.shards.at(shard).checkpoint_index = checkpoint_index;
     index_.shards.at(shard).snapshot_index = snapshot_index;
   }
+  if (checkpoint_index == 0) catch_up_log_->discard_shard(shard);
   start_retirement();
 }
 
@@ -442,6 +470,7 @@ NodeLog::Statistics NodeLog::get_statistics() const {
   const std::lock_guard lock(index_mutex_);
   Statistics statistics = statistics_;
   statistics.retained_bytes = index_.get_retained_bytes();
+  statistics.catch_up_bytes = catch_up_log_->get_file_bytes();
   statistics.memory_bytes = index_.get_memory_bytes() + queued_bytes_;
   return statistics;
 }

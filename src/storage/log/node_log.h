@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "storage/io/thread_pool.h"
+#include "storage/log/catch_up_log.h"
 #include "storage/log/local_witness.h"
 #include "storage/log/log_recovery.h"
 #include "storage/log/segment_writer.h"
@@ -42,6 +43,8 @@ struct NodeLogConfig {
   std::function<bool()> is_volume_nearly_full;
   // False if the volume has so little space that retain_epochs must have no effect.
   std::function<bool()> can_retain_epochs;
+  // Returns the size of the tables of `shard`.
+  std::function<uint64_t(ShardId shard)> get_store_bytes;
   uint16_t worker_count = 1;
   std::function<void(uint16_t worker_index)> wake_worker;
   // Asks for a checkpoint of `shard` if none that covers `index` has started.
@@ -55,6 +58,7 @@ class NodeLog {
     uint64_t sync_count = 0;
     double sync_seconds = 0;
     uint64_t retained_bytes = 0;
+    uint64_t catch_up_bytes = 0;
     size_t memory_bytes = 0;
   };
 
@@ -93,11 +97,16 @@ class NodeLog {
 
   // Blocks until `record_count` records of `shard`, appended since the log was opened, are synced.
   void wait_until_synced(ShardId shard, uint64_t record_count);
-  // Reports a durable checkpoint, behind which the log may be truncated.
+  // Reports a durable checkpoint, behind which the log may be truncated. Index 0 means that the store
+  // is gone, and then the call uses the disk.
   void set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index);
-  // Keeps the shard's epochs from `first_index` on for catch_up_timeout, unless the disk or the memory of
-  // the index runs short. A read has the same effect.
+  // Keeps the shard's epochs from `first_index` on for catch_up_timeout, unless the disk runs short. A
+  // read has the same effect.
   void retain_epochs(ShardId shard, EpochIndex first_index);
+  // See Log::set_catch_up_index.
+  void set_catch_up_index(ShardId shard, EpochIndex first_index) {
+    catch_up_log_->set_copy_index(shard, first_index);
+  }
   // Starts to recycle the segments that are no longer needed.
   void start_retirement();
   // Ends the current segment at the next write, and recycles no file until the purge is finished.
@@ -122,6 +131,9 @@ class NodeLog {
   void pace_checkpoints();
   void release_old_epochs(ShardId shard, bool needs_oldest_segment);
   void retire_segments();
+  CatchUpLog::NeededIndexes trim_catch_up_log();
+  std::vector<Epoch> read_epochs(ShardId shard, EpochIndex first_index, size_t max_bytes);
+  // Reads only the segments.
   std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes);
 
   const NodeLogConfig config_;
@@ -162,6 +174,8 @@ class NodeLog {
   mutable std::mutex index_mutex_;
   std::condition_variable has_synced_;
   LogIndex index_;
+  // Set once the log is recovered.
+  std::optional<CatchUpLog> catch_up_log_;
   Statistics statistics_;
   // Between start_purge and its end.
   struct Purge {

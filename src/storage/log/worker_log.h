@@ -41,6 +41,9 @@ class WorkerLog final : public Log {
     const std::lock_guard lock(mutex_);
     return std::exchange(completed_reads_, {});
   }
+  void set_catch_up_index(ShardId shard, EpochIndex first_index) override {
+    log_.set_catch_up_index(shard, first_index);
+  }
 
   // The argument of NodeLog::wait_until_synced that covers the records appended so far.
   uint64_t get_record_count(ShardId shard) { return record_counts_[shard]; }

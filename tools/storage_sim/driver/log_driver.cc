@@ -46,6 +46,7 @@ void LogDriver::start_random_read() {
   const EpochIndex first_index =
       synced_index_ -
       random.draw_index(std::min(synced_index_, random.draw_element<EpochIndex>({20, UINT64_MAX})));
+  if (random.draw_index(4) == 0) return log_.set_catch_up_index(replica_.shard, first_index);
   const size_t max_bytes = random.draw_element<size_t>({0, 10'000, 200'000});
   if (reads_.emplace(first_index, PendingRead{max_bytes, synced_index_}).second) {
     log_.start_read(replica_.shard, first_index, max_bytes);
