@@ -61,7 +61,10 @@ class LogTest : public ::testing::Test {
   }
 
   void wait_for_log_size(double max_bytes) {
-    wait_until([&] { return node_.get_statistic("log_retained_bytes") <= max_bytes; });
+    wait_until([&] {
+      return node_.get_statistic("log_retained_bytes") + node_.get_statistic("log_catch_up_bytes") <=
+             max_bytes;
+    });
   }
 
   TestNode node_;

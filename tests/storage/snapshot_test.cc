@@ -252,7 +252,10 @@ class SlowTransferTest : public SnapshotTest {
   }
 
   void wait_for_log_size(double max_bytes) {
-    wait_until([&] { return leader_.get_statistic("log_retained_bytes") <= max_bytes; });
+    wait_until([&] {
+      return leader_.get_statistic("log_retained_bytes") + leader_.get_statistic("log_catch_up_bytes") <=
+             max_bytes;
+    });
   }
 
   static constexpr size_t kRetentionBytes = size_t{1} << 20;
