@@ -74,8 +74,7 @@ std::string format_answer(const Answer& answer) {
   if (verdict.outcome == Outcome::kRejected) {
     text += fmt::format(" {} at {}", get_name(verdict.reject_reason), verdict.failed_operation);
   }
-  if (verdict.outcome == Outcome::kAborted)
-    text += fmt::format(" {} ({})", get_name(verdict.abort_reason), get_name(verdict.cause));
+  if (verdict.outcome == Outcome::kAborted) text += fmt::format(" {}", get_name(verdict.abort_reason));
   return answer.is_duplicate ? text + " (duplicate)" : text;
 }
 
