@@ -77,13 +77,17 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
                     ? choose_origin(start_shard, operation_count, decoder)
                     : start_shard;
   ++context_.counters.sends;
-  context_.router.send_to_leader(send.origin,
-                                 Submit{.send = {context_.node, worker_index_, send.id},
-                                        .start_timestamp = send.start_timestamp,
-                                        .client = client,
-                                        .cost = estimate_cost(operation_count, transaction.size()),
-                                        .transaction = transaction,
-                                        .is_provisional_declined = tag.is_provisional_declined});
+  route_submit(send, Submit{.send = {context_.node, worker_index_, send.id},
+                            .start_timestamp = send.start_timestamp,
+                            .client = client,
+                            .cost = estimate_cost(operation_count, transaction.size()),
+                            .transaction = transaction,
+                            .is_provisional_declined = tag.is_provisional_declined});
+}
+
+void Gateway::route_submit(Send& send, const Submit& submit) {
+  send.unanswered_node = context_.router.find_receiver(send.origin);
+  context_.router.send_to_leader(send.origin, submit);
 }
 
 void Gateway::keep_submit(const Submit& submit) {
@@ -105,7 +109,7 @@ void Gateway::resubmit_send(Send& send) {
   Submit submit;
   TIDELINE_CHECK(decode(*send.returned_submit, submit));
   submit.send.id = successor.id;
-  context_.router.send_to_leader(successor.origin, submit);
+  route_submit(successor, submit);
   erase_send(send);
 }
 
@@ -163,6 +167,7 @@ void Gateway::handle_report(const Report& report) {
   Send* found_send = find_send(report.send_id);
   if (found_send == nullptr) return;
   Send& send = *found_send;
+  send.unanswered_node = kNoNode;
   const Verdict& verdict = report.answer.verdict;
   if (send.lacks_proofs() && verdict.outcome == Outcome::kAborted) return finish_send(send, report.answer);
   if (send.is_decided) return;
@@ -259,7 +264,17 @@ void Gateway::erase_send(Send& send) {
   sends_[send.id - first_id_].reset();
 }
 
+void Gateway::on_successor(ShardId shard) {
+  for (size_t index = 0; index < sends_.size(); ++index) {
+    Send* send = sends_[index].get();
+    if (send != nullptr && send->origin == shard && send->unanswered_node != kNoNode &&
+        context_.cluster_view.is_suspected(send->unanswered_node))
+      finish_send(*send, make_unknown_answer(Cause::kLeaderChanged));
+  }
+}
+
 void Gateway::on_new_term(ShardId shard, bool follows_handover) {
+  if (!follows_handover) on_successor(shard);
   // A send that was held or forwarded during the change needs time to reach the new leader and its decider.
   const Duration grace_period = 2 * context_.cluster_view.get_max_normal_round_trip() +
                                 2 * context_.options.heartbeat_interval +

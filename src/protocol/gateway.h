@@ -36,6 +36,9 @@ class Gateway final : public LocalGateway {
   // The earlier leaders of `shard` may have lost the sends that they had received. One that hands over passes
   // them on, unless it fails meanwhile.
   void on_new_term(ShardId shard, bool follows_handover);
+  // Another node is about to lead `shard`. If the present leader's node is silent, the sends that went there
+  // without any report end as unknown, so that their resends reach the successor as it takes over.
+  void on_successor(ShardId shard);
   // Gives up on overdue sends, and aborts those whose origin's prepare is lost. Returns when to call it
   // again.
   Time run_timers();
@@ -56,6 +59,8 @@ class Gateway final : public LocalGateway {
     uint64_t id = 0;
     ClientTag tag;
     ShardId origin = 0;
+    // The node that got its Submit. kNoNode after a report, or if the router had to hold it.
+    NodeId unanswered_node = kNoNode;
     bool has_provisional_answer = false;
     bool is_decided = false;
     // It is in successor_deadlines_.
@@ -85,6 +90,7 @@ class Gateway final : public LocalGateway {
   Send* find_send(uint64_t id);
   // Replaces `send`, which is aborted, by one with its returned_submit.
   void resubmit_send(Send& send);
+  void route_submit(Send& send, const Submit& submit);
   // Returns the shard that runs the transaction first. `decoder` is at its first operation.
   ShardId choose_origin(ShardId start_shard, uint16_t operation_count, Decoder decoder) const;
   void send_provisional_answer(Send& send, Answer answer);

@@ -345,6 +345,7 @@ class Worker::State {
   bool route_message(NodeId sender, const SuccessorNotice& notice) {
     if (!is_replica(notice.shard, sender) || !is_replica(notice.shard, notice.node)) return false;
     services.cluster_view.record_successor(notice, services.clock.now);
+    gateway.on_successor(notice.shard);
     schedule.activate_all_replicas();
     return true;
   }

@@ -53,9 +53,11 @@ class ClusterView {
   }
   // False as soon as a message for the leader is likely to be lost, and should wait instead.
   bool is_available(ShardId shard, Time now) const {
-    if (!has_leader(shard, now) || find_successor(shard, now) != kNoNode) return false;
-    const LinkState& link = links_[leaders_[shard].node];
-    return link.liveness == Liveness::kAlive || link.relay != kNoNode;
+    return has_leader(shard, now) && find_successor(shard, now) == kNoNode &&
+           !is_suspected(leaders_[shard].node);
+  }
+  bool is_suspected(NodeId node) const {
+    return links_[node].liveness != Liveness::kAlive && links_[node].relay == kNoNode;
   }
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;

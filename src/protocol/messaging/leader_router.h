@@ -34,6 +34,12 @@ class LeaderRouter {
       queue_message(queues_[shard].for_leader, {get_message_type<Message>(), shard}, encode(message));
     }
   }
+  // Returns the available leader of `shard`, its successor on another node, or kNoNode.
+  NodeId find_receiver(ShardId shard) const {
+    if (cluster_view_.is_available(shard, now_)) return cluster_view_.get_leader(shard).node;
+    const NodeId successor = cluster_view_.find_successor(shard, now_);
+    return successor == node_ ? kNoNode : successor;
+  }
   // Sends an encoded message to the leader of envelope.target.
   void forward_message(const Envelope& envelope, std::string_view fields);
   // Forwards an encoded message once `awaited_shard` is available.
@@ -58,12 +64,6 @@ class LeaderRouter {
     Queue for_other_leaders;
   };
 
-  // Returns the available leader of `shard`, its successor on another node, or kNoNode.
-  NodeId find_receiver(ShardId shard) const {
-    if (cluster_view_.is_available(shard, now_)) return cluster_view_.get_leader(shard).node;
-    const NodeId successor = cluster_view_.find_successor(shard, now_);
-    return successor == node_ ? kNoNode : successor;
-  }
   void queue_message(Queue& queue, const Envelope& envelope, std::string fields);
   void release_queue(Queue& queue, bool can_proceed);
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
