@@ -27,6 +27,12 @@ together one second after the restart, also to a node that crashed every 20 s.
 - **Probation counts only failures of a node that led a shard.** That excludes planned stops without a new message. A crash during the probation restarts it, but does not double it.
 - **The link timeout of 700 ms stays.** It needs replies, so it also detects links that work in one direction, and it starts the relays.
 
+## The sends that the failed node swallowed
+
+Eight unbatched clients still saw a gap of 1,070 to 1,115 ms, although the shards had new leaders after 430 ms. A first guess was the client's failover timeout, but 5 s instead of 1 s changed nothing.
+A trace showed that each client had resent to another node within 60 ms, which forwarded the send to the failed one, not yet suspected. The gateway then waited two round trips and two heartbeats after the new term, in case
+the send had been forwarded. That wait now applies only if the receiver is alive, or has reported on the send. The gap fell to 468 ms in one run on a busy machine, where TigerBeetle's was 704 ms.
+
 ## Measurements
 
 Only single runs on a machine with a load average above 100 exist, with 100,000 accounts and one worker per node. There the adaptive timeout is probably above 250 ms. The figures at 250,000 a second have yet to be measured.

@@ -45,6 +45,16 @@ TEST_F(FastFailover, SendsAfterTheSuspicionAreNotLost) {
   EXPECT_THAT(await_answers(sends), Each("committed"));
 }
 
+// The successor, the other follower and a node without a copy each learn of the failover differently.
+TEST_F(FastFailover, SendThatReachesTheFailedNodeEndsWhenItHasASuccessor) {
+  get_node(kVirginia).crash_process();
+  std::vector<SendHandle> sends;
+  for (const Site gateway : {kOregon, kFrankfurt, kTokyo})
+    sends.push_back(submit_transaction(gateway, {make_add(virginia_wallet_, 1)}));
+  EXPECT_THAT(await_answers(sends), Each("unknown"));
+  for (const SendHandle& send : sends) EXPECT_LE(send->final->latency, 450ms);
+}
+
 TEST_F(FastFailover, PausesBelowTheTimeoutCauseNoElectionAndLengthenIt) {
   const Counters before = get_counters();
   for (const Duration pause : {200ms, 300ms}) {
