@@ -19,8 +19,10 @@ A rebooted node is a new [incarnation](votes-belong-to-incarnations.md), which t
 - **The membership remembers the displaced incarnation.** Otherwise a node that returns on the empty mount point of its volume would find no other incarnation of itself, and would rebuild instead of exiting.
   The field is encoded only while there is an arbiter.
 - **An arbiter needs no release.** Copies do not move, so every quorum includes a copy, and a disk fault of a former arbiter is over once all three copies have caught up. `status` is not healthy before that.
-  Moving copies will need releases.
+  [Moving copies](moving-copies.md) has since added releases.
 - **A slot moves only while both other copies answer,** and only to a node that has answered. A joint membership that cannot be completed would add the arbiter to every quorum.
+- **The two copies need a direct link.** At first a relayed answer sufficed. In one of 32,000 seeds, a leader that could reach neither follower in both directions logged a joint membership with an arbiter. One follower
+  received it, could not reach the arbiter, and so could not be elected by the other follower, to which it had a link.
 - **An arbiter may be at the absent copy's own site,** so three sites with several nodes each survive a reboot beside a failed node.
 - **A start no longer waits its second for a node that a running majority has no link to.** That second was a third of the outage after a reboot.
 - **An arbiter that is being removed returns the slot to the absent copy.** It used to keep it unless another arbiter was available. An independent tester (a model) removed the only one, and after a reboot the shards

@@ -21,8 +21,9 @@ uint64_t get_flow_key(const FlowId& id) {
 
 void FairQueue::push_send(const FlowId& id, uint32_t cost, std::string_view message, Time now) {
   Flow& flow = flows_[get_flow_key(id)];
-  flow.id = id;
-  groups_[id.is_taken_over].cost_growth += cost;
+  // A waiting flow stays in its group, although the home of its shard may have moved.
+  if (flow.sends.empty()) flow.id = id;
+  groups_[flow.id.is_taken_over].cost_growth += cost;
   if (const Cause cause = admit_send(flow, message.size(), now); cause != Cause::kNone)
     return consumer_.refuse_send(message, cause);
   flow.sends.push_back({now, cost, std::string(message)});

@@ -1,6 +1,7 @@
 // The interface between one protocol worker and its node's write-ahead log.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <memory>
 #include <string>
@@ -42,6 +43,9 @@ struct VoteState {
   Incarnation admitted_incarnation = kInitialIncarnation;
   // The storage sets it when it begins a new incarnation, whose admission clears it.
   DataLoss data_loss = DataLoss::kNone;
+  // The highest bound that came from a leader. Two sites have stored it, so a vote never ignores it, unlike
+  // the end of a lost log.
+  LogEnd promised_end;
 
   bool operator==(const VoteState&) const = default;
   bool can_vote_for(NodeId node, Incarnation incarnation) const {
@@ -52,9 +56,14 @@ struct VoteState {
     voted_for = node;
     voted_incarnation = incarnation;
   }
+  void promise_bound(const LogEnd& bound) {
+    promised_end = std::max(promised_end, bound);
+    min_log_end = std::max(min_log_end, bound);
+  }
   bool is_damaged() const { return data_loss == DataLoss::kLogLost; }
 
-  TIDELINE_FIELDS(term, voted_for, voted_incarnation, min_log_end, admitted_incarnation, data_loss)
+  TIDELINE_FIELDS(term, voted_for, voted_incarnation, min_log_end, admitted_incarnation, data_loss,
+                  promised_end)
 };
 
 // What the log held for one shard when the node started. All of it is synced.

@@ -16,12 +16,6 @@ constexpr int kCutOffStallFactor = 8;
 // Evaluator reserves the salt 0, and earlier formats have the term id 0.
 uint32_t draw_nonzero_integer(std::mt19937_64& random) { return static_cast<uint32_t>(random()) | 1; }
 
-std::deque<FollowerLink> create_links(ReplicaState& replica) {
-  std::deque<FollowerLink> links;
-  for (const NodeId peer : replica.peers) links.emplace_back(replica, peer);
-  return links;
-}
-
 }  // namespace
 
 Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
@@ -43,12 +37,12 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       participant_(services.commit, builder_, lag_monitor_, executor_, admission_, open_attempts_),
       decider_(services.commit, builder_, executor_, admission_, open_attempts_, retained_commits_),
       origin_(services.commit, replica.shard, executor_, admission_, open_attempts_, participant_, decider_),
-      links_(create_links(replica)),
       handover_(replica, links_, is_pinned),
       idle_schedule_(services.topology.shards.size(), services.options.heartbeat_interval),
       retention_(services.clock, router_, services.topology.shards.size(), builder_,
                  replica.applier.get_state(), executor_.get_expiry_check()),
       next_seal_(context_.clock.now) {
+  synchronize_links();
   replica.store.set_serving(true);
   // The store may only take durable epochs, so the rest of the log goes into the overlay.
   LogState state = replica.applier.get_state();
@@ -80,8 +74,42 @@ FollowerLink* Leader::find_link(NodeId node) {
   return nullptr;
 }
 
+void Leader::synchronize_links() {
+  const auto peers = replica_.list_peers();
+  links_.remove_if([&](const FollowerLink& link) {
+    if (std::ranges::count(peers, link.get_node()) > 0) return false;
+    handover_.forget_link(link);
+    return true;
+  });
+  for (const NodeId peer : peers) {
+    if (find_link(peer) == nullptr) links_.emplace_back(replica_, peer);
+  }
+}
+
+void Leader::plan_move() {
+  const FollowerLink* learner = find_link(replica_.get_membership().get_learner());
+  quorum_.plan_move({.has_learner_caught_up = learner != nullptr && learner->has_caught_up(),
+                     .is_learner_healthy = learner != nullptr && learner->is_healthy()});
+}
+
+void Leader::update_catch_up_index() {
+  catch_up_index_ = replica_.log.get_synced_index() + 1;
+  for (const FollowerLink& link : links_) {
+    // A copy that has nothing gets a snapshot.
+    if (link.get_match_index() > 0) {
+      catch_up_index_ = std::min(catch_up_index_, link.get_match_index() + 1);
+    } else if (!link.has_answered() && !link.is_learner()) {
+      catch_up_index_ = std::min(catch_up_index_, inherited_catch_up_index_);
+    }
+  }
+  if (catch_up_index_ > 0) context_.log.set_catch_up_index(replica_.shard, catch_up_index_);
+}
+
 void Leader::handle_follower_status(NodeId sender, const FollowerStatus& status) {
-  if (FollowerLink* link = find_link(sender)) link->handle_follower_status(status);
+  FollowerLink* link = find_link(sender);
+  // A removed copy is about to delete what it has stored.
+  if (link == nullptr) return;
+  link->handle_follower_status(status);
   quorum_.handle_follower_status(sender, status);
 }
 
@@ -158,11 +186,14 @@ void Leader::seal_epoch() {
   Epoch epoch = builder_.seal_epoch(replica_.applier.get_applied_index());
   sealed_bytes_ += epoch.payload->size();
   replica_.log.append_epoch(std::move(epoch));
+  if (replica_.log.get_memberships().get_latest_index() == replica_.log.get_last_index()) synchronize_links();
   next_seal_ = context_.clock.now + context_.options.epoch_interval;
   ++context_.counters.epochs_sealed;
 }
 
 void Leader::broadcast_status() {
+  const std::vector<NodeId>& copies = replica_.get_membership().copies;
+  const std::vector<NodeId> voters = replica_.get_membership().list_voter_nodes();
   const LeaderStatus status{
       .shard = replica_.shard,
       .term = get_term(),
@@ -172,7 +203,11 @@ void Leader::broadcast_status() {
       .is_lagging = lag_monitor_.is_lagging(),
       .clock = builder_.get_clock(),
       .term_id = term_id_,
-      .epoch_bytes_per_second = static_cast<uint32_t>(std::min(epoch_bytes_per_second_, double{UINT32_MAX}))};
+      .epoch_bytes_per_second = static_cast<uint32_t>(std::min(epoch_bytes_per_second_, double{UINT32_MAX})),
+      .copies = {copies.begin(), copies.end()},
+      .voters = {voters.begin(), voters.end()},
+      .release_index = quorum_.get_release_index(),
+      .catch_up_index = catch_up_index_};
   context_.outbox.broadcast_message(status);
 }
 
@@ -199,8 +234,11 @@ void Leader::on_heartbeat() {
   const double recent_rate = static_cast<double>(std::exchange(sealed_bytes_, 0)) /
                              std::chrono::duration<double>(context_.options.heartbeat_interval).count();
   epoch_bytes_per_second_ += (recent_rate - epoch_bytes_per_second_) / 8;
+  synchronize_links();
   for (FollowerLink& link : links_) link.on_heartbeat();
   quorum_.on_heartbeat();
+  plan_move();
+  update_catch_up_index();
   if (const std::optional<HotPartitionList> list = executor_.take_hot_partitions())
     context_.outbox.broadcast_message(*list);
   handover_.on_heartbeat();
@@ -241,10 +279,19 @@ void Leader::continue_handover() {
 }
 
 EpochIndex Leader::get_replicated_index() const {
-  return std::ranges::min_element(links_, {}, &FollowerLink::get_match_index)->get_match_index();
+  EpochIndex index = replica_.log.get_last_index();
+  for (const FollowerLink& link : links_) {
+    if (!link.is_learner()) index = std::min(index, link.get_match_index());
+  }
+  return index;
 }
 
 void Leader::describe_state(ReplicaStatus& status) const {
+  status.placement = quorum_.describe_placement();
+  for (const FollowerLink& link : links_) {
+    if (link.is_learner())
+      status.placement.learner_lag_epochs = replica_.log.get_last_index() - link.get_match_index();
+  }
   status.replication_lag = lag_monitor_.get_lag();
   status.is_pinned = handover_.is_pinned();
   status.is_lagging = lag_monitor_.is_lagging();

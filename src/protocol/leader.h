@@ -1,7 +1,7 @@
 // A replica's state while it leads: it executes transactions, seals epochs and streams them to the followers.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "protocol/commit/origin.h"
 #include "protocol/messages/commit.h"
@@ -84,7 +84,7 @@ class Leader : private OpenRecordVisitor {
   // False if no follower would take over, as when the whole cluster stops.
   bool has_successor() const { return std::ranges::any_of(links_, &FollowerLink::accepts_leadership); }
   Term get_term() const { return builder_.get_term(); }
-  // Returns the index up to which all followers have the log.
+  // Returns the index up to which all followers but the learner have the log.
   EpochIndex get_replicated_index() const;
   void describe_state(ReplicaStatus& status) const;
   const RetentionKeeper& get_retention() const { return retention_; }
@@ -101,6 +101,10 @@ class Leader : private OpenRecordVisitor {
   }
 
   FollowerLink* find_link(NodeId node);
+  // Creates and destroys links to match the latest membership.
+  void synchronize_links();
+  void plan_move();
+  void update_catch_up_index();
   EpochIndex get_watermark() const { return quorum_.get_watermark(); }
   void handle_clock_demand() { idle_schedule_.record_demand(context_.clock.now); }
   void handle_move_request(const MoveRequest& request);
@@ -127,11 +131,15 @@ class Leader : private OpenRecordVisitor {
   Participant participant_;
   Decider decider_;
   Origin origin_;
-  std::deque<FollowerLink> links_;
+  std::list<FollowerLink> links_;
   Handover handover_;
   IdleSchedule idle_schedule_;
   RetentionKeeper retention_;
   Time next_seal_;
+  // LeaderStatus::catch_up_index of the previous leader, which stands for the copies that have not answered.
+  const EpochIndex inherited_catch_up_index_ =
+      context_.cluster_view.get_leader(replica_.shard).status.catch_up_index;
+  EpochIndex catch_up_index_ = inherited_catch_up_index_;
   // Since the last heartbeat.
   uint64_t sealed_bytes_ = 0;
   // A moving average over about eight heartbeats.

@@ -77,6 +77,11 @@ namespace tideline {
   Y(arbiter_replies_before_sync) /* An arbiter reports a vote or a bound that is not synced. */           \
   Y(keep_common_end)            /* The common end stays when another node becomes a voter. */             \
   Y(decision_without_clock)         /* Only a commit advances a participant's clock. */                      \
+  Y(release_before_durable)     /* A leader releases a copy as soon as it has logged its removal. */      \
+  Y(release_without_bound)      /* A released copy deletes its data, and keeps its vote state. */         \
+  Y(release_later_log)          /* A copy obeys a release although its log ends after it. */              \
+  Y(release_only_copies)        /* A node without a copy ignores releases. */                             \
+  Y(ignore_promised_bound)      /* A copy without its epochs ignores a bound that a leader has set. */    \
   Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
 
 // clang-format on

@@ -1,5 +1,7 @@
 #include "protocol/replica.h"
 
+#include "protocol/replication/copies.h"
+
 namespace tideline {
 
 bool Replica::check_history(NodeId sender) {
@@ -27,8 +29,24 @@ bool Replica::follow_leader(NodeId sender, Term term) {
 
 void Replica::route_message(NodeId sender, const LeaderStatus& status) {
   // The status tells a deposed leader the current term.
-  if (!follow_leader(sender, status.term) && status.term < state_.election.get_term())
+  if (follow_leader(sender, status.term)) {
+    if (status.catch_up_index > 0) context_.log.set_catch_up_index(state_.shard, status.catch_up_index);
+    if (status.release_index > 0 && std::ranges::count(status.voters, context_.node) == 0)
+      state_.incarnation.record_release({status.term, status.release_index});
+  } else if (status.term < state_.election.get_term()) {
     follower_.send_status(sender);
+  }
+}
+
+bool Replica::accepts_release(NodeId sender, const LogEnd& release) {
+  // With a later log, this replica may have been added again.
+  return check_history(sender) &&
+         (state_.log.get_end() <= release || is_planted(PlantedBug::release_later_log));
+}
+
+bool Replica::is_learner() const {
+  return std::ranges::count(list_copies(context_.topology, context_.cluster_view, state_.shard),
+                            context_.node) == 0;
 }
 
 void Replica::route_message(NodeId sender, const SuccessorVote& message) {
@@ -59,6 +77,7 @@ void Replica::route_message(NodeId sender, const HistoryReply& reply) {
   if (reply.requester != state_.context.start.process || !needs_history_check() ||
       !check_directory(sender, reply.membership))
     return;
+  state_.election.record_process(sender, reply.process);
   const bool had_conflict = state_.history.has_conflict();
   if (state_.history.handle_reply(sender, reply)) {
     state_.election.observe_term(state_.incarnation.update_waiver(sender, reply.term, reply.data_loss));
@@ -138,11 +157,18 @@ void Replica::update_health() {
   state_.health.record_impairment(impairment, leader_ != nullptr, state_.context.clock.now);
 }
 
+// The log of this replica may be too old to name the leader.
+void Replica::send_history_queries() {
+  const auto peers = state_.list_peers();
+  for (const NodeId peer : peers) state_.history.send_query(peer);
+  const NodeId leader = context_.cluster_view.get_leader(state_.shard).node;
+  if (leader != kNoNode && leader != context_.node && std::ranges::count(peers, leader) == 0)
+    state_.history.send_query(leader);
+}
+
 void Replica::on_heartbeat() {
   update_health();
-  if (needs_history_check()) {
-    for (const NodeId peer : state_.peers) state_.history.send_query(peer);
-  }
+  if (needs_history_check()) send_history_queries();
   state_.election.on_heartbeat();
   successor_election_.on_heartbeat();
   follower_.on_heartbeat();
@@ -210,7 +236,7 @@ bool Replica::is_needed() const {
   // A shard that was elected by unanimity has no quorum without this replica until it has admitted the
   // others.
   const bool awaits_admission = !state_.incarnation.is_admitted() && !state_.incarnation.is_rebuilding() &&
-                                state_.election.is_leader_expected();
+                                state_.election.is_leader_expected() && !is_learner();
   return awaits_admission || context.clock.now < forwarding_deadline_;
 }
 
@@ -244,7 +270,9 @@ ReplicaStatus Replica::get_status() const {
                        .epoch_bytes = state_.log.get_bytes_after(0),
                        .digest_index = digest_.index,
                        .digest = digest_.digest,
-                       .is_computing_digest = state_.applier.get_started_digest_index() > digest_.index};
+                       .is_computing_digest = state_.applier.get_started_digest_index() > digest_.index,
+                       .applied_bytes = state_.applier.get_state().get_applied_bytes(),
+                       .is_learner = is_learner()};
   if (leader_ != nullptr) leader_->describe_state(status);
   return status;
 }

@@ -32,10 +32,6 @@ class Replica {
   template <typename Message>
   bool receive_message(NodeId sender, const Message& message, std::string_view fields) {
     if constexpr (Message::kSchema.route != Route::kLeader) {
-      constexpr bool kIsFromAnyNode =
-          std::is_same_v<Message, CutRequest> || std::is_same_v<Message, WatermarkReply> ||
-          std::is_same_v<Message, VoteReply> || std::is_same_v<Message, BoundReply>;
-      if (!kIsFromAnyNode && std::ranges::count(state_.peers, sender) == 0) return false;
       route_message(sender, message);
       synchronize_role();
     } else if (leader_ == nullptr) {
@@ -46,6 +42,8 @@ class Replica {
     return true;
   }
 
+  // True if the durable position `release` of the leader `sender` lets this replica delete its data.
+  bool accepts_release(NodeId sender, const LogEnd& release);
   void on_log_synced(LogSequence sequence) { state_.log.on_log_synced(sequence); }
   void on_log_read(const LogRead& read);
   void on_heartbeat();
@@ -120,6 +118,8 @@ class Replica {
     if (event.index > digest_.index) digest_ = event;
   }
   void update_health();
+  void send_history_queries();
+  bool is_learner() const;
   bool needs_history_check() const { return !is_history_known_ || !state_.incarnation.is_admitted(); }
   // Returns true if the leader `sender` has the history of this replica.
   bool check_history(NodeId sender);

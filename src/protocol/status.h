@@ -37,6 +37,7 @@ namespace tideline {
   X(log_reads, "Reads of the disk log for a slow follower")                                        \
   X(snapshots_installed, "Snapshots installed")                                                    \
   X(replicas_recovered, "Replicas that completed a recovery from an empty, corrupt or stale disk") \
+  X(copies_moved, "Slots that a leader gave to an incoming copy")                                  \
   X(malformed_messages, "Peer messages dropped because they could not be decoded")
 
 struct Counters {
@@ -82,6 +83,23 @@ constexpr std::string_view get_name(Impairment impairment) {
   return kNames[static_cast<size_t>(impairment)];
 }
 
+// A leader's latest membership, and its progress towards the desired copies.
+struct PlacementStatus {
+  // See Membership::copies.
+  std::vector<NodeId> copies;
+  // The nodes of both lists, arbiters too.
+  std::vector<NodeId> voters;
+  bool is_durable = false;
+  // It is durable, is not joint, and has exactly the desired copies.
+  bool is_settled = false;
+  // See Membership::placement_version.
+  uint64_t version = 0;
+  uint64_t learner_lag_epochs = 0;
+  // Of the snapshot that the learner receives.
+  uint64_t snapshot_sent_bytes = 0;
+  uint64_t snapshot_total_bytes = 0;
+};
+
 // One replica on this worker.
 struct ReplicaStatus {
   ShardId shard = 0;
@@ -116,6 +134,12 @@ struct ReplicaStatus {
   EpochIndex digest_index = 0;
   uint64_t digest = 0;
   bool is_computing_digest = false;
+  // The size of the records that this process has applied.
+  uint64_t applied_bytes = 0;
+  // It is incoming or outgoing, so the shard has three copies without it.
+  bool is_learner = false;
+  // Only a leader has it.
+  PlacementStatus placement;
 };
 
 // What this worker knows about one shard of the cluster.
@@ -141,6 +165,9 @@ struct WorkerStatus {
   std::vector<ReplicaStatus> replicas;
   // Indexed by ShardId.
   std::vector<ShardView> shards;
+  // The shards without a replica whose vote state may be outdated, because no leader has released this
+  // process.
+  uint64_t unreleased_shard_count = 0;
 };
 
 }  // namespace tideline

@@ -1,5 +1,7 @@
 #include "protocol/worker.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 
 #include "protocol/commit/piece_throttle.h"
@@ -8,6 +10,7 @@
 #include "protocol/replica.h"
 #include "protocol/replica_schedule.h"
 #include "protocol/replication/arbiters.h"
+#include "protocol/replication/copies.h"
 #include "protocol/restart/restart_readiness.h"
 #include "protocol/snapshot/read_server.h"
 #include "protocol/snapshot/snapshot_gateway.h"
@@ -83,6 +86,7 @@ class Worker::State {
     remove_replica(shard);
     removed_shards.erase(shard);
     restart_readiness.remove_replica(shard);
+    released_shards_.insert(shard);
     host_.report_event(shard, vote_state.term, "deleted its replica");
     host_.delete_replica(shard);
   }
@@ -123,6 +127,15 @@ class Worker::State {
   Replica* find_replica(ShardId shard) {
     schedule.activate_replica(shard);
     return replicas_by_shard_[shard];
+  }
+  size_t count_unreleased_shards() const {
+    size_t count = 0;
+    for (ShardId shard = 0; is_shard(shard); ++shard) {
+      if (is_own_shard(shard) && replicas_by_shard_[shard] == nullptr && !removed_shards.contains(shard) &&
+          !released_shards_.contains(shard))
+        ++count;
+    }
+    return count;
   }
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
@@ -266,7 +279,6 @@ class Worker::State {
     } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
       return read_server.handle_request(shard, message);
     } else if constexpr (std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, BoundRequest>) {
-      if (!is_replica(shard, sender)) return false;
       // During a rebuild, the storage has the vote state.
       if (!removed_shards.contains(shard)) arbiters_.handle_request(shard, sender, message);
     }
@@ -289,8 +301,8 @@ class Worker::State {
   }
 
   bool is_shard(ShardId shard) const { return shard < replicas_by_shard_.size(); }
-  bool is_replica(ShardId shard, NodeId node) const {
-    return is_shard(shard) && services.topology.find_replica_index(shard, node) >= 0;
+  bool is_own_shard(ShardId shard) const {
+    return services.outbox.is_for_this_worker({get_message_type<VoteRequest>(), shard});
   }
   bool names_valid_shards(const auto& message) const {
     bool is_valid = true;
@@ -303,17 +315,36 @@ class Worker::State {
     return is_valid;
   }
 
-  bool route_message(NodeId sender, const Publications& publications) {
+  bool route_message(NodeId /*sender*/, const Publications& publications) {
     for (const auto& [position, slot] : publications.entries) {
-      if (!is_replica(position.shard, sender) || slot >= kVoterCount) return false;
+      if (!is_shard(position.shard) || slot >= kVoterCount) return false;
       services.tracker.record_publication(slot, position);
       schedule.activate_replica(position.shard);
     }
     return true;
   }
 
+  // Creates the replica that the leader's membership lists, or applies the release of this node.
+  void follow_placement(NodeId leader, const LeaderStatus& status) {
+    const ShardId shard = status.shard;
+    if (std::ranges::count(status.copies, services.node) > 0)
+      return create_replica(shard,
+                            status.durable_index > 0 ? LogEnd{status.term, status.durable_index} : LogEnd());
+    if (status.release_index == 0) return;
+    const LogEnd release{status.term, status.release_index};
+    if (Replica* replica = replicas_by_shard_[shard]) {
+      if (replica->accepts_release(leader, release)) delete_replica(shard, release);
+    } else if (!removed_shards.contains(shard)) {
+      if (!is_planted(PlantedBug::release_only_copies)) {
+        std::ranges::count(status.voters, services.node) > 0 ? arbiters_.raise_bound(shard, release)
+                                                             : arbiters_.record_release(shard, release);
+      }
+      if (arbiters_.is_synced(shard)) released_shards_.insert(shard);
+    }
+  }
+
   bool route_message(NodeId sender, const LeaderStatus& status) {
-    if (!is_replica(status.shard, sender)) return false;
+    if (!is_shard(status.shard)) return false;
     schedule.activate_replica(status.shard);
     services.tracker.compare_watermark(status.shard, {status.term, status.term_id, status.durable_index});
     if (services.tracker.get_contradicted_shard()) return true;
@@ -323,6 +354,9 @@ class Worker::State {
     if (own_replica != nullptr && sender != services.node && !is_relayed_)
       own_replica->receive_message(sender, status, {});
     const bool is_new_term = services.cluster_view.record_leader(sender, status, services.clock.now);
+    if (is_own_shard(status.shard) &&
+        status.term == services.cluster_view.get_leader(status.shard).status.term)
+      follow_placement(sender, status);
     if (is_new_term) {
       const Term failed_term = services.cluster_view.get_leader(status.shard).last_failed_term;
       gateway.on_new_term(status.shard, /*follows_handover=*/failed_term + 1 < status.term);
@@ -342,31 +376,31 @@ class Worker::State {
     return true;
   }
 
-  bool route_message(NodeId sender, const SuccessorNotice& notice) {
-    if (!is_replica(notice.shard, sender) || !is_replica(notice.shard, notice.node)) return false;
+  bool route_message(NodeId /*sender*/, const SuccessorNotice& notice) {
+    if (!is_shard(notice.shard)) return false;
+    if (!services.topology.has_node(notice.node)) return true;
     services.cluster_view.record_successor(notice, services.clock.now);
     gateway.on_successor(notice.shard);
     schedule.activate_all_replicas();
     return true;
   }
 
-  bool route_message(NodeId sender, CutAnnouncement& announcement) {
-    if (!is_replica(announcement.shard, sender)) return false;
+  bool route_message(NodeId /*sender*/, CutAnnouncement& announcement) {
+    if (!is_shard(announcement.shard)) return false;
     schedule.activate_all_replicas();
     services.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
                                       announcement.is_final);
     return true;
   }
 
-  bool route_message(NodeId sender, const HotPartitionList& list) {
-    if (!is_replica(list.shard, sender)) return false;
+  bool route_message(NodeId /*sender*/, const HotPartitionList& list) {
+    if (!is_shard(list.shard)) return false;
     services.cluster_view.record_hot_partitions(list);
     return true;
   }
 
-  bool route_message(NodeId sender, const PieceLimit& limit) {
-    if (!std::ranges::all_of(limit.shards, [&](ShardId shard) { return is_replica(shard, sender); }))
-      return false;
+  bool route_message(NodeId /*sender*/, const PieceLimit& limit) {
+    if (!std::ranges::all_of(limit.shards, [&](ShardId shard) { return is_shard(shard); })) return false;
     services.piece_limits.record_limit(limit, services.clock.now + 2 * services.options.heartbeat_interval);
     return true;
   }
@@ -470,7 +504,7 @@ class Worker::State {
     if (worker_index_ == 0) services.outbox.broadcast_message(DiskStatus{disk_space});
     for (ShardId shard = 0; is_shard(shard); ++shard) {
       if (!services.tracker.is_missing_cut_table(shard)) continue;
-      for (const NodeId node : services.topology.shards[shard].replicas)
+      for (const NodeId node : list_copies(services.topology, services.cluster_view, shard))
         services.outbox.send_message(node, shard, CutRequest());
     }
   }
@@ -547,6 +581,8 @@ class Worker::State {
   std::vector<Replica*> replicas_by_shard_;
   SubmitQueue submit_queue_;
   Arbiters arbiters_{services.replication};
+  // Those without a replica whose vote state has reached a release since the start.
+  absl::flat_hash_set<ShardId> released_shards_;
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
@@ -654,9 +690,11 @@ WorkerStatus Worker::get_status() const {
                       .pin_count = state_->read_server.get_pins().get_count()};
   for (const auto& replica : state_->replicas) {
     status.replicas.push_back(replica->get_status());
+    if (status.replicas.back().is_learner) continue;
     status.lagging_replica_count += state_->restart_readiness.has_caught_up(replica->get_shard()) ? 0 : 1;
     status.needed_replica_count += state_->restart_readiness.is_needed(replica->get_shard()) ? 1 : 0;
   }
+  status.unreleased_shard_count = state_->count_unreleased_shards();
   for (const ShardId shard : state_->removed_shards) {
     status.replicas.push_back({.shard = shard, .is_recovering = true});
     ++status.lagging_replica_count;

@@ -62,6 +62,13 @@ TEST_F(FairQueueTest, ClientsGetEqualCostRatherThanEqualCounts) {
   EXPECT_NEAR(count_started("small"), 600, 100);
 }
 
+TEST_F(FairQueueTest, WaitingFlowSurvivesAMoveOfItsHome) {
+  push_sends(2, {.is_taken_over = false}, 1, "before");
+  push_sends(2, {.is_taken_over = true}, 1, "after");
+  run_iteration();
+  EXPECT_THAT(started_, ElementsAre("before", "before", "after", "after"));
+}
+
 TEST_F(FairQueueTest, SmallSendPassesTheBacklogOfAnotherClient) {
   push_sends(50, {.client = 1}, 20'000, "large");
   run_iteration();

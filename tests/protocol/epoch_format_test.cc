@@ -72,13 +72,15 @@ TEST_F(EpochFormat, HeaderKeepsItsBytes) {
   const Membership membership{.copies = {4, 5, 6},
                               .voters = {{{4, 0x41}, {5, 0x51}, {6, 0x61}}},
                               .old_voters = {{{4, 0x40}, {5, 0x51}, {6, 0x61}}},
-                              .leader = {5, 0x51}};
+                              .leader = {5, 0x51},
+                              .placement_version = 7};
   const EpochHeader header{.previous_term = 2,
                            .durable_index = 9,
                            .term_id = 0x33,
                            .common_end = {2, 8},
                            .membership = membership};
-  EXPECT_EQ(absl::BytesToHexString(encode(header)), "050033020803040506044104400551055106610661055102090000");
+  EXPECT_EQ(absl::BytesToHexString(encode(header)),
+            "05003302080304050604410440055105510661066105510702090000");
 }
 
 TEST_F(EpochFormat, ReadsEveryPackingStep) {

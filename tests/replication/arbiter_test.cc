@@ -113,6 +113,23 @@ TEST(RemovedArbiter, ReturnsItsSlotToTheAbsentCopy) {
   EXPECT_EQ(node.replica.get_log().get_memberships().get_latest().voters, kListedVoters);
 }
 
+class ArbiterBehindRelay : public Scenario {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    spec.has_relays = true;
+    spec.options.arbiter_delay = 500ms;
+  }
+};
+
+// Oregon and Frankfurt could not elect a leader if the log of either had a joint membership with an arbiter.
+TEST_F(ArbiterBehindRelay, GetsNoSlotFromALeaderThatCannotReplicate) {
+  block_link(kVirginia, kOregon);
+  isolate_node(kFrankfurt);
+  run_for(5s);
+  for (const NodeId node : {kTokyo, kSingapore})
+    EXPECT_FALSE(cluster_->get_monitor().was_arbiter(node, kVirginia));
+}
+
 // Frankfurt is down, and Tokyo holds its slot in the shard of Virginia and Oregon.
 class Arbiter : public Scenario {
  protected:

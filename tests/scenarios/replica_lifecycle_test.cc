@@ -50,7 +50,7 @@ TEST_F(ReplicaLifecycleTest, NewReplicaContinuesWithTheBoundOfTheDeletedOne) {
   delete_replica(kOregon, kVirginia);
   create_replica(kOregon, kVirginia);
   run_for(1s);
-  EXPECT_TRUE(get_status(kOregon, kVirginia).is_recovering);
+  EXPECT_TRUE(get_status(kOregon, kVirginia).is_unverified);
   expect_no_election_and_no_loss(fault);
 }
 

@@ -67,8 +67,9 @@ struct HistoryReply {
   // The results of comparing the replier's log with the history in the query.
   bool has_conflict = false;
   bool has_durable_epoch = false;
+  ProcessId process = 0;
   TIDELINE_FIELDS(requester, term, data_loss, is_rebuilding, membership, history, has_conflict,
-                  has_durable_epoch)
+                  has_durable_epoch, process)
 };
 
 // Asks a voter to acknowledge the leader's epoch `index` without storing it, by raising its bound. With the

@@ -1,6 +1,8 @@
 // The messages that keep each worker's view of the cluster current.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "admission/disk_space.h"
@@ -24,8 +26,17 @@ struct LeaderStatus {
   TermId term_id = 0;
   // The recent load of the shard.
   uint32_t epoch_bytes_per_second = 0;
+  // Those of the leader's latest membership. A node that is listed creates a replica.
+  absl::InlinedVector<NodeId, kVoterCount + 1> copies;
+  // Membership::list_voter_nodes of it.
+  absl::InlinedVector<NodeId, kVoterCount + 1> voters;
+  // The epoch of `term` that has that membership, once it is durable, or else 0. It releases the nodes
+  // without a copy.
+  EpochIndex release_index = 0;
+  // The first epoch that some copy lacks, or 0 if that is unknown. See Log::set_catch_up_index.
+  EpochIndex catch_up_index = 0;
   TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id,
-                  epoch_bytes_per_second)
+                  epoch_bytes_per_second, copies, voters, release_index, catch_up_index)
 };
 
 // The sender has cast a SuccessorVote, so `node` will very likely lead `term`.

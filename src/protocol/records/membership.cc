@@ -9,14 +9,28 @@ Membership Membership::make_initial(const std::array<NodeId, kVoterCount>& nodes
   return {.copies = {nodes.begin(), nodes.end()}, .voters = voters, .old_voters = voters};
 }
 
-std::vector<NodeId> Membership::list_arbiters() const {
-  std::vector<NodeId> arbiters;
+bool Membership::has_displaced_voter() const {
+  return std::ranges::mismatch(voters, copies, {}, &Voter::node).in1 != voters.end();
+}
+
+bool Membership::has_only_nodes_below(size_t node_count) const {
+  const auto is_known = [&](NodeId node) { return node < node_count; };
+  return std::ranges::all_of(copies, is_known) && std::ranges::all_of(voters, is_known, &Voter::node);
+}
+
+std::vector<NodeId> Membership::list_voter_nodes() const {
+  std::vector<NodeId> nodes;
   for (const VoterList* list : {&voters, &old_voters}) {
     for (const Voter& voter : *list) {
-      if (!has_copy(voter.node) && std::ranges::count(arbiters, voter.node) == 0)
-        arbiters.push_back(voter.node);
+      if (std::ranges::count(nodes, voter.node) == 0) nodes.push_back(voter.node);
     }
   }
+  return nodes;
+}
+
+std::vector<NodeId> Membership::list_arbiters() const {
+  std::vector<NodeId> arbiters = list_voter_nodes();
+  std::erase_if(arbiters, [&](NodeId node) { return has_copy(node); });
   return arbiters;
 }
 
@@ -38,9 +52,10 @@ std::optional<Membership> Membership::plan_change(const VoterList& desired_voter
   Membership next = *this;
   if (!is_joint()) next.voters = desired_voters;
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
-    if (has_copy(voters[slot].node) && !has_copy(next.voters[slot].node)) next.displaced_voter = voters[slot];
+    if (voters[slot].node == copies[slot] && next.voters[slot].node != copies[slot])
+      next.displaced_voter = voters[slot];
   }
-  if (next.list_arbiters().empty()) next.displaced_voter = {};
+  if (!next.has_displaced_voter()) next.displaced_voter = {};
   if (is_joint() || is_planted(PlantedBug::skip_joint_membership)) next.old_voters = next.voters;
   return next;
 }

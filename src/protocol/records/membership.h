@@ -36,7 +36,15 @@ struct Membership {
   // A joint membership needs a quorum of each list.
   bool is_joint() const { return old_voters != voters; }
   bool has_copy(NodeId node) const { return std::ranges::count(copies, node) > 0; }
-  // Returns the nodes without a copy in either list.
+  // Returns the copy that is incoming or outgoing, or kNoNode.
+  NodeId get_learner() const { return copies.size() > kVoterCount ? copies.back() : kNoNode; }
+  // True if a slot of `voters` is held by another node than its copy.
+  bool has_displaced_voter() const;
+  // False if it names a node that has joined after a topology with `node_count` nodes.
+  bool has_only_nodes_below(size_t node_count) const;
+  // Returns the nodes of both lists, each once.
+  std::vector<NodeId> list_voter_nodes() const;
+  // Returns those of them without a copy.
   std::vector<NodeId> list_arbiters() const;
   // Returns the slot that `voter` holds in both lists.
   std::optional<VoterSlot> find_stable_slot(const Voter& voter) const;
@@ -46,8 +54,8 @@ struct Membership {
   // may log it once its term's watermark has reached this membership.
   std::optional<Membership> plan_change(const VoterList& desired_voters) const;
 
-  // The nodes that receive epochs. The first is the preferred leader. Each has the slot of its index, unless
-  // an arbiter holds that.
+  // The nodes that receive epochs. Each of the first three has the slot of its index, unless an arbiter holds
+  // that. During a move, a fourth is the *learner*.
   std::vector<NodeId> copies;
   VoterList voters;
   VoterList old_voters;
@@ -55,14 +63,16 @@ struct Membership {
   Voter leader;
   // While `voters` has an arbiter: the last incarnation of the copy whose slot it holds.
   Voter displaced_voter;
+  // Topology::Shard::placement_version at the last change of `copies`. A leader with an earlier one makes
+  // none.
+  uint64_t placement_version = 0;
 
   void visit_fields(auto& visit) {
     visit(copies);
     if (is_absent()) return;
     for (size_t slot = 0; slot < kVoterCount; ++slot) visit(voters[slot], old_voters[slot]);
-    visit(leader);
-    if (!std::ranges::all_of(voters, [&](const Voter& voter) { return has_copy(voter.node); }))
-      visit(displaced_voter);
+    visit(leader, placement_version);
+    if (has_displaced_voter()) visit(displaced_voter);
   }
 };
 

@@ -18,7 +18,7 @@ ReplicaIdentity Arbiters::make_identity(const VoteState& state) const {
 }
 
 void Arbiters::handle_request(ShardId shard, NodeId sender, const VoteRequest& request) {
-  if (pending_replies_.contains(shard)) return;
+  if (has_pending_reply(shard)) return;
   VoteState state = make_state(shard, request.is_pre_vote ? 0 : request.term);
   bool is_granted = request.log_end >= state.min_log_end || is_planted(PlantedBug::arbiter_ignores_bound);
   if (request.is_pre_vote) {
@@ -38,19 +38,25 @@ void Arbiters::handle_request(ShardId shard, NodeId sender, const VoteRequest& r
 }
 
 void Arbiters::handle_request(ShardId shard, NodeId sender, const BoundRequest& request) {
-  if (pending_replies_.contains(shard)) return;
+  if (has_pending_reply(shard)) return;
   VoteState state = make_state(shard, request.term);
   // A deposed leader learns only the term.
   const EpochIndex index = request.term == state.term ? request.index : 0;
-  if (index > 0) state.min_log_end = std::max(state.min_log_end, LogEnd{request.term, index});
+  if (index > 0) state.promise_bound({request.term, index});
   if (request.admitted_incarnation == context_.start.get_incarnation()) state.data_loss = DataLoss::kNone;
   answer_request(shard, sender, state, BoundReply{state.term, index, request.process, make_identity(state)});
 }
 
 void Arbiters::raise_bound(ShardId shard, LogEnd bound) {
   VoteState state = make_state(shard, bound.term);
-  state.min_log_end = std::max(state.min_log_end, bound);
+  if (!is_planted(PlantedBug::release_without_bound)) state.promise_bound(bound);
   if (state != vote_states_[shard]) write_state(shard, state);
+}
+
+void Arbiters::record_release(ShardId shard, LogEnd position) {
+  raise_bound(shard, position);
+  VoteState state = vote_states_[shard];
+  if (std::exchange(state.data_loss, DataLoss::kNone) != DataLoss::kNone) write_state(shard, state);
 }
 
 void Arbiters::adopt_vote_state(ShardId shard, const VoteState& state) { write_state(shard, state); }
@@ -70,13 +76,18 @@ void Arbiters::write_state(ShardId shard, const VoteState& state) {
 }
 
 void Arbiters::answer_request(ShardId shard, NodeId receiver, const VoteState& state, Reply reply) {
-  if (vote_states_[shard] == state) return send_reply(shard, receiver, reply);
+  if (vote_states_[shard] == state && is_synced(shard)) return send_reply(shard, receiver, reply);
   write_state(shard, state);
   if (is_planted(PlantedBug::arbiter_replies_before_sync)) {
     pending_replies_.erase(shard);
     return send_reply(shard, receiver, reply);
   }
   pending_replies_[shard] = {receiver, std::move(reply)};
+}
+
+bool Arbiters::has_pending_reply(ShardId shard) const {
+  const auto entry = pending_replies_.find(shard);
+  return entry != pending_replies_.end() && entry->second.receiver != kNoNode;
 }
 
 void Arbiters::send_reply(ShardId shard, NodeId receiver, const Reply& reply) {

@@ -20,6 +20,11 @@ class Arbiters {
 
   // Raises the bound and the term of `shard` to `bound`.
   void raise_bound(ShardId shard, LogEnd bound);
+  // The same for a position whose membership gives this node no slot, so that its earlier votes no longer
+  // count.
+  void record_release(ShardId shard, LogEnd position);
+  // True if the state that `shard` has now is synced.
+  bool is_synced(ShardId shard) const { return !pending_replies_.contains(shard); }
   // Takes over from the deleted replica of `shard`, whose last `state` need not be synced.
   void adopt_vote_state(ShardId shard, const VoteState& state);
   // Returns the state with which a new replica of `shard` continues, or none until that is synced.
@@ -43,6 +48,7 @@ class Arbiters {
   // Returns the state of `shard` after it has seen `term`.
   VoteState make_state(ShardId shard, Term term);
   ReplicaIdentity make_identity(const VoteState& state) const;
+  bool has_pending_reply(ShardId shard) const;
   void write_state(ShardId shard, const VoteState& state);
   // Stores `state` if it is new, and sends `reply` once it is synced.
   void answer_request(ShardId shard, NodeId receiver, const VoteState& state, Reply reply);
@@ -51,7 +57,7 @@ class Arbiters {
   const ReplicationContext& context_;
   // Of the shards whose state may have changed since the start.
   std::map<ShardId, VoteState> vote_states_;
-  // While a shard has an entry, it ignores requests. Their senders repeat them.
+  // While a shard has a reply pending, it ignores requests. Their senders repeat them.
   std::map<ShardId, PendingReply> pending_replies_;
   bool has_unsubmitted_writes_ = false;
 };

@@ -1,6 +1,7 @@
 #include "protocol/replication/election.h"
 
 #include "base/check.h"
+#include "protocol/replication/copies.h"
 
 namespace tideline {
 namespace {
@@ -27,6 +28,7 @@ LogEnd Election::get_acknowledged_end() const {
 }
 
 bool Election::can_be_elected() const {
+  if (!log_.get_memberships().get_latest().has_copy(context_.node)) return false;
   return log_.get_end() >= get_acknowledged_end() || is_planted(PlantedBug::campaign_below_bound);
 }
 
@@ -59,8 +61,9 @@ Time Election::compute_deadline(const Timer& timer) const {
     return timer.start_time + timeout + timeout / 16 * timer.jitter / kJitterStepCount;
   }
   Duration round_trip{0};
-  for (const NodeId node : context_.topology.shards[shard_].replicas) {
-    round_trip = std::max(round_trip, context_.cluster_view.get_round_trip(node));
+  for (const NodeId node : log_.get_memberships().get_latest().copies) {
+    if (context_.topology.has_node(node))
+      round_trip = std::max(round_trip, context_.cluster_view.get_round_trip(node));
   }
   const Duration timeout = (election_timeout + 2 * round_trip) * (1 << timer.backoff_exponent);
   return timer.start_time + timeout + timeout / 2 * timer.jitter / kJitterStepCount;
@@ -100,7 +103,8 @@ bool Election::accept_leader(NodeId sender, Term term) {
 std::strong_ordering Election::compare_logs(const VoteRequest& request) const {
   if (is_planted(PlantedBug::vote_for_stale_log)) return std::strong_ordering::equal;
   // A bound from lost epochs may be after every log. The vote then says that it ignores the bound.
-  return request.log_end <=> (incarnation_.has_lost_epochs() ? log_.get_end() : get_acknowledged_end());
+  if (!incarnation_.has_lost_epochs()) return request.log_end <=> get_acknowledged_end();
+  return request.log_end <=> std::max(log_.get_end(), incarnation_.get_promised_end());
 }
 
 bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
@@ -116,7 +120,7 @@ bool Election::decide_pre_vote(NodeId sender, const VoteRequest& request) {
   // do not split.
   const Topology& topology = context_.topology;
   if (is_pre_voting_ && compare_logs(request) == 0 &&
-      topology.find_replica_index(shard_, sender) > topology.find_replica_index(shard_, context_.node)) {
+      get_leader_rank(topology, shard_, sender) > get_leader_rank(topology, shard_, context_.node)) {
     return false;
   }
   // Yielding only once keeps a candidate that cannot hear its replies from blocking all others.
@@ -282,11 +286,11 @@ void Election::request_votes(bool is_pre_vote) {
                             .incarnation = context_.start.get_incarnation(),
                             .membership = log_.get_memberships().get_latest(),
                             .history = history_.summarize_history()};
-  for (const NodeId node : context_.topology.shards[shard_].replicas) {
-    if (node != context_.node) context_.outbox.send_message(node, shard_, request);
-  }
-  for (const NodeId node : request.membership.list_arbiters()) {
-    if (node < context_.topology.nodes.size()) context_.outbox.send_message(node, shard_, request);
+  for (const std::vector<NodeId>& nodes : {request.membership.copies, request.membership.list_arbiters()}) {
+    for (const NodeId node : nodes) {
+      if (node != context_.node && context_.topology.has_node(node))
+        context_.outbox.send_message(node, shard_, request);
+    }
   }
 }
 
@@ -306,6 +310,9 @@ void Election::advance_election(bool can_campaign, Duration campaign_delay) {
     has_yielded_ = false;
     failed_election_count_ = 0;
   }
+  // A learner is needed only if it has epochs that the voters lack.
+  if (log_.get_memberships().get_latest().get_learner() == context_.node)
+    campaign_delay += context_.options.election_timeout;
   if (!can_campaign || !can_be_elected()) {
     stop_pre_vote();
   } else if (role_ != Role::kLeader && !is_pre_voting_ && context_.clock.is_due(deadline_ + campaign_delay)) {

@@ -25,7 +25,8 @@ class Election {
   bool is_pre_voting() const { return is_pre_voting_; }
   // True until the timeout, if the replica follows a leader or has voted for one.
   bool is_leader_expected() const { return timer_ && context_.clock.now < deadline_; }
-  // False while the replica may lack an epoch that it has acknowledged.
+  // False while the replica may lack an epoch that it has acknowledged, or its log does not list it as a
+  // copy.
   bool can_be_elected() const;
   // Returns the greater of the log's end and its bound.
   LogEnd get_acknowledged_end() const;

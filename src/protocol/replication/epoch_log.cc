@@ -188,6 +188,12 @@ void EpochLog::raise_bound(const LogEnd& bound) {
   set_vote_state(vote_state);
 }
 
+void EpochLog::promise_bound(const LogEnd& bound) {
+  VoteState vote_state = vote_state_;
+  vote_state.promise_bound(bound);
+  if (vote_state != vote_state_) set_vote_state(vote_state);
+}
+
 void EpochLog::on_batch_submitted(LogSequence sequence, Time now) {
   if (has_unsubmitted_writes_) batches_.push_back({sequence, get_last_index(), vote_version_, now});
   has_unsubmitted_writes_ = false;

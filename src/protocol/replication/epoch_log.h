@@ -57,6 +57,8 @@ class EpochLog {
   // Enters the later `term` without a vote.
   void set_term(Term term) { set_vote(term, {}); }
   void raise_bound(const LogEnd& bound);
+  // See VoteState::promised_end.
+  void promise_bound(const LogEnd& bound);
   bool is_vote_synced() const { return synced_vote_version_ == vote_version_; }
 
   bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }

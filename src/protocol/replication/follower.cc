@@ -151,7 +151,7 @@ void Follower::handle_bound_request(NodeId sender, const BoundRequest& request) 
   // On a slow disk, each further request would postpone the reply.
   if (pending_bound_) return;
   if (request.index > 0 && !is_planted(PlantedBug::acknowledge_without_bound))
-    replica_.log.raise_bound({request.term, request.index});
+    replica_.log.promise_bound({request.term, request.index});
   pending_bound_ = {sender, request};
 }
 

@@ -199,10 +199,9 @@ void FollowerLink::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
                                Lane::kBulk);
 }
 
-bool FollowerLink::can_lead() const {
-  return is_ready_for_leadership() && mode_ == Mode::kLive && is_window_open() &&
-         next_index_ > replica_.log.get_last_index() && replica_.log.get_term(match_index_) == term_ &&
-         has_recent_contact();
+bool FollowerLink::has_caught_up() const {
+  return mode_ == Mode::kLive && is_window_open() && next_index_ > replica_.log.get_last_index() &&
+         replica_.log.get_term(match_index_) == term_ && has_recent_contact();
 }
 
 }  // namespace tideline

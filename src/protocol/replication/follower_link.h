@@ -31,11 +31,17 @@ class FollowerLink {
   bool has_recent_contact() const {
     return context_.clock.now - last_contact_ < context_.options.election_timeout;
   }
-  // True if the follower receives new epochs as they are sealed, and could take over.
-  bool can_lead() const;
+  bool has_answered() const { return status_.identity.process != 0; }
+  bool is_learner() const { return replica_.get_membership().get_learner() == node_; }
+  // True if the follower receives new epochs as they are sealed.
+  bool has_caught_up() const;
+  // True if it has had no impairment for a while.
+  bool is_healthy() const { return status_.is_handover_eligible; }
+  // True if the follower has caught up, and could take over.
+  bool can_lead() const { return is_ready_for_leadership() && has_caught_up(); }
   Duration get_heartbeat_delay() const { return Duration(status_.heartbeat_delay_us); }
   // True if the follower can take over once it has caught up and is admitted.
-  bool accepts_leadership() const { return status_.accepts_leadership; }
+  bool accepts_leadership() const { return status_.accepts_leadership && !is_learner(); }
   // True if the follower could take over, and has had no impairment for a while.
   bool is_handover_eligible() const { return can_lead() && status_.is_handover_eligible; }
   // True if the follower is well and has been sent all that it can take, whether or not that has arrived.
@@ -60,7 +66,7 @@ class FollowerLink {
   // Sends the epoch next_index_, or a probe if `epoch` is null.
   void send_append(const Epoch* epoch);
   void restart_stream(EpochIndex next_index);
-  bool is_ready_for_leadership() const { return status_.accepts_leadership && !status_.awaits_admission; }
+  bool is_ready_for_leadership() const { return accepts_leadership() && !status_.awaits_admission; }
   bool is_window_open() const;
   Lane get_lane() const { return mode_ == Mode::kLive ? Lane::kReplication : Lane::kBulk; }
   // Returns false, and requests a wakeup, if the node lacks the memory to queue `byte_count` more bytes.

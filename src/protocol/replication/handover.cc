@@ -1,5 +1,6 @@
 #include "protocol/replication/handover.h"
 
+#include "protocol/replication/copies.h"
 #include "protocol/replication/successor_choice.h"
 
 namespace tideline {
@@ -16,6 +17,8 @@ constexpr Duration kMaxReturnDuration = std::chrono::seconds(8);
 constexpr Duration kAnnouncementSlack = std::chrono::milliseconds(40);
 // A handover waits this long, besides its round trips, for the attempts that it would otherwise abort.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(3);
+// An outgoing leader waits this long for the new home, before it hands over to any copy.
+constexpr Duration kMaxHomeWait = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -40,13 +43,18 @@ void Handover::handle_acknowledgement(const HandoverAcknowledgement& acknowledge
 }
 
 void Handover::on_heartbeat() {
+  if (replica_.get_membership().get_learner() == context_.node) {
+    learner_since_ = learner_since_.value_or(context_.clock.now);
+  } else {
+    learner_since_.reset();
+  }
   if (is_active()) return;
   plan_return();
   if (FollowerLink* target = choose_target()) start_handover(*target, /*pins_target=*/false);
 }
 
 void Handover::plan_return() {
-  const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
+  const NodeId home = find_home(context_.topology, context_.cluster_view, replica_.shard);
   const auto link = std::ranges::find(links_, home, &FollowerLink::get_node);
   if (link == links_.end() || link->get_healthy_duration() < kMinHealthyDuration ||
       !link->is_handover_eligible() || context_.peer_health.is_on_probation(home))
@@ -57,11 +65,11 @@ void Handover::plan_return() {
 }
 
 Duration Handover::compute_return_delay() const {
-  const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
+  const NodeId home = find_home(context_.topology, context_.cluster_view, replica_.shard);
   int earlier_count = 0;
   int absent_count = 1;
   for (ShardId shard = 0; shard < context_.topology.shards.size(); ++shard) {
-    if (shard == replica_.shard || context_.topology.shards[shard].replicas[0] != home ||
+    if (shard == replica_.shard || find_home(context_.topology, context_.cluster_view, shard) != home ||
         context_.cluster_view.get_leader(shard).node == home)
       continue;
     ++absent_count;
@@ -70,7 +78,21 @@ Duration Handover::compute_return_delay() const {
   return earlier_count * std::min(kReturnInterval, kMaxReturnDuration / absent_count);
 }
 
+FollowerLink* Handover::choose_target_of_learner(Time learner_since) const {
+  const NodeId home = find_home(context_.topology, context_.cluster_view, replica_.shard);
+  const bool awaits_home = context_.clock.now < learner_since + kMaxHomeWait;
+  FollowerLink* target = nullptr;
+  for (FollowerLink& link : links_) {
+    if (!link.can_lead()) continue;
+    if (link.get_node() == home) return &link;
+    if (!awaits_home && (target == nullptr || !target->is_healthy())) target = &link;
+  }
+  return target;
+}
+
 FollowerLink* Handover::choose_target() const {
+  if (FollowerLink* target = learner_since_ ? choose_target_of_learner(*learner_since_) : nullptr)
+    return target;
   if (context_.is_stopping) {
     const NodeId successor =
         choose_successor(context_.topology, context_.cluster_view, replica_.shard, context_.node);
@@ -83,7 +105,7 @@ FollowerLink* Handover::choose_target() const {
   // An operator's choice holds as long as the leader is merely slow.
   const bool is_slow = impairment == Impairment::kWorkerLate || impairment == Impairment::kSlowLinks;
   const bool must_leave = impairment != Impairment::kNone && !(is_slow && is_pinned_);
-  const NodeId home = context_.topology.shards[replica_.shard].replicas[0];
+  const NodeId home = find_home(context_.topology, context_.cluster_view, replica_.shard);
   const Duration delay = context_.heartbeat_delay.get_average();
   for (FollowerLink& link : links_) {
     if (!link.is_handover_eligible() || context_.peer_health.is_on_probation(link.get_node())) continue;
@@ -133,7 +155,7 @@ bool Handover::advance_handover(bool is_leader_idle) {
   if (!context_.clock.is_due(announced_at_ + round_trip + kAnnouncementSlack)) return false;
   const bool is_overdue = context_.clock.now >= announced_at_ + 4 * round_trip + kHandoverTimeout;
   if (target_->can_lead()) return is_overdue || (is_leader_idle && has_all_acknowledgements());
-  if (is_overdue || !target_->has_recent_contact()) target_ = nullptr;
+  if (is_overdue || !target_->has_recent_contact() || target_->is_learner()) target_ = nullptr;
   return false;
 }
 

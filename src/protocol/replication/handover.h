@@ -2,7 +2,7 @@
 // The leader broadcasts its status whenever is_active() changes.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "protocol/messages/commit.h"
 #include "protocol/messages/replication.h"
@@ -13,7 +13,7 @@ namespace tideline {
 class Handover {
  public:
   // A pinned leader does not return home.
-  Handover(ReplicaState& replica, std::deque<FollowerLink>& links, bool is_pinned)
+  Handover(ReplicaState& replica, std::list<FollowerLink>& links, bool is_pinned)
       : replica_(replica), context_(replica.context), links_(links), is_pinned_(is_pinned) {}
 
   bool is_active() const { return target_ != nullptr; }
@@ -21,8 +21,12 @@ class Handover {
   bool is_pinned() const { return is_pinned_ && !is_active(); }
   void handle_move_request(const MoveRequest& request);
   void handle_acknowledgement(const HandoverAcknowledgement& acknowledgement);
-  // Starts a handover if the leader is stopping or impaired, or if the shard can return home.
+  // Starts a handover if the leader is stopping, impaired or outgoing, or if the shard can return home.
   void on_heartbeat();
+  // `link` is about to be destroyed.
+  void forget_link(const FollowerLink& link) {
+    if (target_ == &link) target_ = nullptr;
+  }
   // Returns true if the leader must now send its last epochs and call transfer_leadership. Cancels the
   // handover if its target fails or stays behind. `is_leader_idle` is true if no attempt needs this term any
   // more.
@@ -37,13 +41,17 @@ class Handover {
   // Returns how long this shard waits for the other shards of its home.
   Duration compute_return_delay() const;
   FollowerLink* choose_target() const;
+  // The same for a leader that is the learner.
+  FollowerLink* choose_target_of_learner(Time learner_since) const;
   bool has_all_acknowledgements();
 
   ReplicaState& replica_;
   const ReplicationContext& context_;
-  std::deque<FollowerLink>& links_;
+  std::list<FollowerLink>& links_;
   bool is_pinned_;
   std::optional<Time> return_time_;
+  // Set while the leader is the learner.
+  std::optional<Time> learner_since_;
 
   // The rest describes the active handover.
   FollowerLink* target_ = nullptr;

@@ -18,7 +18,8 @@ void HistoryCheck::answer_query(NodeId sender, const HistoryQuery& query) {
                    .membership = log_.get_memberships().get_latest(),
                    .history = summarize_history(),
                    .has_conflict = conflicts_with(query.history),
-                   .has_durable_epoch = log_.contains_epoch(query.history.durable_epoch)});
+                   .has_durable_epoch = log_.contains_epoch(query.history.durable_epoch),
+                   .process = context_.start.process});
 }
 
 bool HistoryCheck::handle_reply(NodeId sender, const HistoryReply& reply) {

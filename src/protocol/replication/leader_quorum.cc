@@ -57,31 +57,65 @@ bool LeaderQuorum::advance_quorum() {
   return counted_watermark_ > previous_watermark;
 }
 
+std::optional<Voter> LeaderQuorum::find_voter(NodeId node) const {
+  for (const VoterProgress& entry : progress_) {
+    if (entry.reply.node == node) return Voter{node, entry.reply.identity.incarnation};
+  }
+  return std::nullopt;
+}
+
+void LeaderQuorum::plan_move(MoveProgress progress) {
+  planned_move_.reset();
+  progress.is_membership_stable = is_membership_durable() && !get_membership().is_joint();
+  std::optional<CopyChange> change = plan_copy_change(context_, replica_.shard, get_membership(), progress);
+  if (!change) return;
+  Membership next = get_membership();
+  next.copies = std::move(change->copies);
+  next.placement_version = context_.topology.shards[replica_.shard].placement_version;
+  if (const std::optional<VoterSlot> slot = change->slot) {
+    const std::optional<Voter> learner = find_voter(get_membership().get_learner());
+    if (!learner) return;
+    VoterList voters = next.voters;
+    voters[*slot] = *learner;
+    next = next.plan_change(voters).value_or(next);
+    // A joint membership that cannot be completed would stop the shard.
+    if (!has_contact(next, context_.options.election_timeout)) return;
+  }
+  planned_move_ = std::move(next);
+}
+
 std::optional<Membership> LeaderQuorum::plan_change() const {
-  if (get_watermark() < get_last_change_index() && !is_planted(PlantedBug::overlap_membership_changes))
-    return std::nullopt;
+  if (planned_move_) return planned_move_;
+  if (!is_membership_durable() && !is_planted(PlantedBug::overlap_membership_changes)) return std::nullopt;
   VoterList desired_voters = get_membership().voters;
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
     const NodeId node = placement_.get_desired_node(slot, desired_voters[slot]);
     if (node != desired_voters[slot].node) desired_voters[slot] = get_membership().displaced_voter;
-    for (const VoterProgress& entry : progress_) {
-      if (entry.reply.node == node) desired_voters[slot] = {node, entry.reply.identity.incarnation};
-    }
+    desired_voters[slot] = find_voter(node).value_or(desired_voters[slot]);
   }
   return get_membership().plan_change(desired_voters);
+}
+
+std::string LeaderQuorum::get_node_name(NodeId node) const {
+  const auto& nodes = context_.topology.nodes;
+  return node < nodes.size() ? nodes[node].name : fmt::format("node {}", node);
 }
 
 bool LeaderQuorum::report_moved_slot(const Membership& next) const {
   const auto [old_voter, new_voter] =
       std::ranges::mismatch(get_membership().voters, next.voters, {}, &Voter::node, &Voter::node);
   if (new_voter == next.voters.end()) return false;
-  const auto& nodes = context_.topology.nodes;
-  const std::string old_name =
-      old_voter->node < nodes.size() ? nodes[old_voter->node].name : fmt::format("node {}", old_voter->node);
-  replica_.report_event(fmt::format("moves a vote from {} to {}{}", old_name,
+  replica_.report_event(fmt::format("moves a vote from {} to {}{}", get_node_name(old_voter->node),
                                     next.has_copy(new_voter->node) ? "" : "the arbiter ",
-                                    nodes[new_voter->node].name));
+                                    get_node_name(new_voter->node)));
   return true;
+}
+
+void LeaderQuorum::report_changed_learner(const Membership& next) const {
+  if (const NodeId node = get_membership().get_learner(); node != kNoNode && !next.has_copy(node))
+    replica_.report_event("removes the copy on " + get_node_name(node));
+  if (const NodeId node = next.get_learner(); node != kNoNode && !get_membership().has_copy(node))
+    replica_.report_event("adds a copy on " + get_node_name(node));
 }
 
 void LeaderQuorum::complete_header() {
@@ -89,6 +123,14 @@ void LeaderQuorum::complete_header() {
   const EpochIndex common_index = std::min(get_watermark(), find_common_index(get_membership(), progress_));
   LogEnd common_end = std::max(log.get_common_end(), LogEnd{log.get_term(common_index), common_index});
   std::optional<Membership> membership = plan_change();
+  if (planned_move_) {
+    report_changed_learner(*planned_move_);
+    if (!std::equal(planned_move_->copies.begin(), planned_move_->copies.begin() + kVoterCount,
+                    get_membership().copies.begin()))
+      ++context_.counters.copies_moved;
+    planned_move_.reset();
+    placement_.forget_replacement();
+  }
   // The new voter may end before it without having lost anything.
   if (membership && report_moved_slot(*membership) && !is_planted(PlantedBug::keep_common_end))
     common_end = {};
@@ -105,28 +147,47 @@ void LeaderQuorum::on_heartbeat() {
   const EpochIndex replicated_index = find_replicated_index(progress_);
   const bool needs_bounds = std::exchange(heartbeat_replicated_index_, replicated_index) > get_watermark();
   BoundRequest request{builder_.get_term(), needs_bounds ? replicated_index : 0, context_.start.process};
-  for (const NodeId peer : replica_.peers) {
+  for (const NodeId peer : replica_.list_peers()) {
     if (needs_bounds || context_.cluster_view.get_relay(peer) != kNoNode)
       context_.outbox.send_message(peer, replica_.shard, request);
   }
-  const bool is_membership_durable = get_watermark() >= get_last_change_index();
   for (const NodeId node : placement_.update_placement(get_membership())) {
     const VoterList& voters = get_membership().voters;
     const auto voter = std::ranges::find(voters, node, &Voter::node);
     request.admitted_incarnation =
-        is_membership_durable && voter != voters.end() ? voter->incarnation : kInitialIncarnation;
+        is_membership_durable() && voter != voters.end() ? voter->incarnation : kInitialIncarnation;
     context_.outbox.send_message(node, replica_.shard, request);
   }
 }
 
-bool LeaderQuorum::has_contact(Duration timeout) const {
+EpochIndex LeaderQuorum::get_release_index() const {
+  const bool is_logged = get_last_change_index() <= replica_.log.get_last_index();
+  return is_membership_durable() || (is_logged && is_planted(PlantedBug::release_before_durable))
+             ? get_last_change_index()
+             : 0;
+}
+
+PlacementStatus LeaderQuorum::describe_placement() const {
+  const Membership& membership = get_membership();
+  const Topology::Shard& desired = context_.topology.shards[replica_.shard];
+  PlacementStatus status{.copies = membership.copies,
+                         .voters = membership.list_voter_nodes(),
+                         .is_durable = is_membership_durable(),
+                         .version = membership.placement_version};
+  status.is_settled = status.is_durable && !membership.is_joint() &&
+                      desired.placement_version == membership.placement_version &&
+                      std::ranges::is_permutation(membership.copies, desired.replicas);
+  return status;
+}
+
+bool LeaderQuorum::has_contact(const Membership& membership, Duration timeout) const {
   std::vector<QuorumReply> replies;
   for (const VoterProgress& voter : progress_) {
     const NodeId node = voter.reply.node;
     const Time deadline = contact_times_.at(node) + timeout + 2 * context_.cluster_view.get_round_trip(node);
     if (node == context_.node || context_.clock.now < deadline) replies.push_back(voter.reply);
   }
-  return find_quorum(get_membership(), replies) != Quorum::kNone;
+  return find_quorum(membership, replies) != Quorum::kNone;
 }
 
 }  // namespace tideline

@@ -1,11 +1,13 @@
-// A leader's side of the membership. It admits new incarnations and arbiters, and counts the quorums that
-// publications cannot show: those of unanimity, waivers, bounds and joint memberships.
+// A leader's side of the membership. It moves copies, admits new incarnations and arbiters, and counts the
+// quorums that publications cannot show: those of unanimity, waivers, bounds and joint memberships.
 #pragma once
 
 #include <map>
+#include <string>
 #include <vector>
 
 #include "protocol/records/epoch_builder.h"
+#include "protocol/replication/copy_placement.h"
 #include "protocol/replication/replica_state.h"
 #include "protocol/replication/voter_placement.h"
 
@@ -25,15 +27,26 @@ class LeaderQuorum {
   // Puts the membership and the common end into the open epoch, which is about to be sealed.
   void complete_header();
   void on_heartbeat();
+  // Plans the next step of a move, which the next epoch logs. It ignores progress.is_membership_stable.
+  void plan_move(MoveProgress progress);
 
   // Returns the highest durable index of the leader's term, or 0.
   EpochIndex get_watermark() const;
   // True if the nodes that have answered within `timeout`, besides their round trips, are a quorum.
-  bool has_contact(Duration timeout) const;
+  bool has_contact(Duration timeout) const { return has_contact(get_membership(), timeout); }
+  // See LeaderStatus::release_index.
+  EpochIndex get_release_index() const;
+  PlacementStatus describe_placement() const;
 
  private:
   // Returns the progress of `node`, which starts again for a new process.
   VoterProgress& record_contact(NodeId node, const ReplicaIdentity& identity);
+  bool has_contact(const Membership& membership, Duration timeout) const;
+  bool is_membership_durable() const { return get_watermark() >= get_last_change_index(); }
+  // Returns the incarnation of `node` that was heard last.
+  std::optional<Voter> find_voter(NodeId node) const;
+  void report_changed_learner(const Membership& next) const;
+  std::string get_node_name(NodeId node) const;
   // Returns the membership that the next epoch should log.
   std::optional<Membership> plan_change() const;
   // Reports the change of a slot's node. Returns true if `next` has one.
@@ -52,6 +65,8 @@ class LeaderQuorum {
   std::vector<VoterProgress> progress_;
   std::map<NodeId, Time> contact_times_;
   VoterPlacement placement_{context_, contact_times_};
+  // The result of plan_move, until an epoch logs it.
+  std::optional<Membership> planned_move_;
   EpochIndex counted_watermark_ = 0;
   // find_replicated_index at the last heartbeat.
   EpochIndex heartbeat_replicated_index_ = 0;

@@ -61,6 +61,13 @@ void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
   context_.host.report_event(shard_, log_.get_vote_state().term, "recovered");
 }
 
+void ReplicaIncarnation::record_release(const LogEnd& position) {
+  VoteState vote_state = log_.get_vote_state();
+  vote_state.promise_bound(position);
+  vote_state.data_loss = DataLoss::kNone;
+  if (vote_state != log_.get_vote_state()) log_.set_vote_state(vote_state);
+}
+
 bool ReplicaIncarnation::is_waived(NodeId node) const {
   // An arbiter may have joined in a later topology than this node has.
   return node < context_.topology.nodes.size() &&
@@ -70,7 +77,7 @@ bool ReplicaIncarnation::is_waived(NodeId node) const {
 bool ReplicaIncarnation::is_waiver_needed() const {
   const Membership& membership = log_.get_memberships().get_latest();
   std::vector<NodeId> nodes = membership.list_arbiters();
-  nodes.insert(nodes.end(), membership.copies.begin(), membership.copies.end());
+  nodes.insert(nodes.end(), membership.copies.begin(), membership.copies.begin() + kVoterCount);
   return std::ranges::any_of(nodes, [&](NodeId node) {
     if (const auto peer = waived_peer_losses_.find(node); peer != waived_peer_losses_.end())
       return peer->second == DataLoss::kLogLost;

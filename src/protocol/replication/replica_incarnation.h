@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "protocol/planted_bug.h"
 #include "protocol/replication/applier.h"
 #include "protocol/replication/replica_identity.h"
 
@@ -15,16 +16,20 @@ class ReplicaIncarnation {
       : context_(context),
         shard_(shard),
         log_(log),
-        has_lost_epochs_(log.get_end() < log.get_vote_state().min_log_end) {}
+        has_lost_epochs_(std::max(log.get_end(), get_promised_end()) < log.get_vote_state().min_log_end) {}
 
   Voter get_voter() const { return {context_.node, context_.start.get_incarnation()}; }
   ReplicaIdentity get_identity() const;
   // True if the replica has stored a durable epoch that gives its incarnation a slot, and none that removes
   // it.
   bool is_admitted() const;
-  // True from a start at which the log ended before its bound, until it has reached that bound. A bound from
-  // a BoundRequest counts too, because the log does not tell it from a loss.
+  // True from a start at which the log ended before a bound that no leader has set, until it has reached its
+  // bound.
   bool has_lost_epochs() const { return has_lost_epochs_; }
+  // Returns the part of the bound that no vote may ignore.
+  LogEnd get_promised_end() const {
+    return is_planted(PlantedBug::ignore_promised_bound) ? LogEnd() : log_.get_vote_state().promised_end;
+  }
   // True until the replica has made up for a known loss.
   bool is_rebuilding() const {
     return has_lost_epochs_ || log_.get_vote_state().data_loss != DataLoss::kNone;
@@ -35,6 +40,8 @@ class ReplicaIncarnation {
 
   // Records the admission and the end of a rebuild. The log is durable up to `durable_index`.
   void advance_admission(EpochIndex durable_index);
+  // The membership at the durable `position` gives this node no slot, so its earlier votes no longer count.
+  void record_release(const LogEnd& position);
   // Starts or ends the waiver. `peer` has this replica's history, and has reported `term` and `data_loss`.
   // Returns the term that the replica must enter before it votes again, or 0.
   [[nodiscard]] Term update_waiver(NodeId peer, Term term, DataLoss data_loss);

@@ -5,18 +5,11 @@
 namespace tideline {
 namespace {
 
-std::vector<NodeId> find_peers(const Topology::Shard& shard, NodeId node) {
-  std::vector<NodeId> peers(shard.replicas.begin(), shard.replicas.end());
-  const size_t erased_count = std::erase(peers, node);
-  TIDELINE_CHECK(erased_count == 1);
-  return peers;
-}
-
 TermHistory read_checkpoint(const Topology::Shard& shard, const Checkpoint& checkpoint, LogState& state) {
   std::optional<TermHistory> decoded = decode_checkpoint(checkpoint, state);
   TIDELINE_CHECK(decoded.has_value());
   TermHistory terms = std::move(decoded).value_or(TermHistory());
-  if (terms.membership.is_absent()) terms.membership = Membership::make_initial(shard.replicas);
+  if (terms.membership.is_absent()) terms.membership = Membership::make_initial(shard.get_initial_replicas());
   return terms;
 }
 
@@ -25,7 +18,6 @@ TermHistory read_checkpoint(const Topology::Shard& shard, const Checkpoint& chec
 ReplicaState::ReplicaState(const ReplicationContext& context, ReplicaDisk disk, LogState state)
     : context(context),
       shard(disk.shard),
-      peers(find_peers(context.topology.shards[shard], context.node)),
       store(*disk.store),
       reader(store, context.clock, context.counters),
       log(shard, context.log, read_checkpoint(context.topology.shards[shard], disk.checkpoint, state),
@@ -35,8 +27,20 @@ ReplicaState::ReplicaState(const ReplicationContext& context, ReplicaDisk disk, 
       history(context, shard, log, applier, incarnation),
       election(context, shard, log, incarnation, history) {}
 
+absl::InlinedVector<NodeId, kVoterCount + 1> ReplicaState::list_peers() const {
+  absl::InlinedVector<NodeId, kVoterCount + 1> peers;
+  for (const NodeId node : get_membership().copies) {
+    if (node != context.node && context.topology.has_node(node)) peers.push_back(node);
+  }
+  return peers;
+}
+
 bool ReplicaState::has_link_to_peer() const {
-  return std::ranges::any_of(peers, [&](NodeId peer) { return context.cluster_view.is_connected(peer); });
+  const auto is_connected_peer = [&](NodeId node) {
+    return node != context.node && context.topology.has_node(node) && context.cluster_view.is_connected(node);
+  };
+  return std::ranges::any_of(get_membership().copies, is_connected_peer) ||
+         std::ranges::any_of(context.topology.shards[shard].replicas, is_connected_peer);
 }
 
 bool ReplicaState::is_log_stalled() const {
@@ -54,7 +58,8 @@ Impairment ReplicaState::find_impairment() const {
   if (is_store_backlogged()) return Impairment::kStoreBacklogged;
   if (reader.get_stall_duration() >= get_stall_timeout(context.options)) return Impairment::kReadsStalled;
   const ClusterView& cluster_view = context.cluster_view;
-  const bool has_slow_links = std::ranges::all_of(peers, [&](NodeId peer) {
+  const auto peers = list_peers();
+  const bool has_slow_links = !peers.empty() && std::ranges::all_of(peers, [&](NodeId peer) {
     const Duration excess = cluster_view.get_round_trip(peer) - cluster_view.get_normal_round_trip(peer);
     return cluster_view.is_connected(peer) && excess > context.options.election_timeout;
   });

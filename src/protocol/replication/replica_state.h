@@ -1,7 +1,7 @@
 // The parts of a replica that exist in every role.
 #pragma once
 
-#include <vector>
+#include <absl/container/inlined_vector.h>
 
 #include "protocol/replication/applier.h"
 #include "protocol/replication/election.h"
@@ -18,7 +18,10 @@ struct ReplicaState {
   // Returns what keeps this replica from leading well, apart from what only a leader can measure.
   Impairment find_impairment() const;
   bool is_log_stalled() const;
-  // Epochs need a direct link, although votes do not.
+  const Membership& get_membership() const { return log.get_memberships().get_latest(); }
+  // Returns the other copies of the latest membership that the topology has.
+  absl::InlinedVector<NodeId, kVoterCount + 1> list_peers() const;
+  // Epochs need a direct link to a present or a desired copy, although votes do not.
   bool has_link_to_peer() const;
   // Returns the slot under which this replica may publish its epoch `index`.
   std::optional<VoterSlot> find_publishing_slot(EpochIndex index) const {
@@ -32,8 +35,6 @@ struct ReplicaState {
 
   const ReplicationContext& context;
   const ShardId shard;
-  // The nodes of the other replicas.
-  const std::vector<NodeId> peers;
   ShardStore& store;
   StoreReader reader;
   EpochLog log;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "protocol/replication/copies.h"
+
 namespace tideline {
 namespace {
 
@@ -30,7 +32,9 @@ NodeId choose_successor(const Topology& topology, const ClusterView& cluster_vie
   NodeId successor = kNoNode;
   for (const ShardId id : moved_shards) {
     successor = kNoNode;
-    for (const NodeId node : topology.shards[id].replicas) {
+    ReplicaNodes copies = list_copies(topology, cluster_view, id);
+    std::ranges::sort(copies, {}, [&](NodeId node) { return get_leader_rank(topology, id, node); });
+    for (const NodeId node : copies) {
       if (node != leader &&
           (successor == kNoNode || node_loads[node] + get_load(id) / 2 < node_loads[successor]))
         successor = node;

@@ -1,5 +1,6 @@
 #include "protocol/replication/successor_election.h"
 
+#include "protocol/replication/copies.h"
 #include "protocol/replication/successor_choice.h"
 #include "protocol/timeouts.h"
 
@@ -62,8 +63,8 @@ const SuccessorElection::PeerReport* SuccessorElection::find_successor(const Sil
 
   // Both followers have both reports, so they agree on the successor.
   const Topology& topology = context_.topology;
-  const bool is_own_preference = topology.find_replica_index(replica_.shard, context_.node) <
-                                 topology.find_replica_index(replica_.shard, silence.peer);
+  const bool is_own_preference = get_leader_rank(topology, replica_.shard, context_.node) <
+                                 get_leader_rank(topology, replica_.shard, silence.peer);
   const NodeId preferred_node = (is_own_preference ? own : other).preferred_node;
   const auto rank_follower = [&](NodeId node, const SilenceReport& report, const SilenceReport& voter) {
     return std::tuple(can_succeed(report, voter), report.is_healthy && !voter.is_receiver_on_probation,
@@ -72,6 +73,14 @@ const SuccessorElection::PeerReport* SuccessorElection::find_successor(const Sil
   const bool is_other_better =
       rank_follower(silence.peer, other, own) > rank_follower(context_.node, own, other);
   return is_other_better && can_succeed(other, own) ? &*peer_report_ : nullptr;
+}
+
+NodeId SuccessorElection::find_other_follower(NodeId leader) const {
+  const NodeId learner = replica_.get_membership().get_learner();
+  auto peers = replica_.list_peers();
+  peers.erase(std::remove(peers.begin(), peers.end(), learner), peers.end());
+  if (peers.size() != 2 || learner == context_.node || std::ranges::count(peers, leader) == 0) return kNoNode;
+  return peers[peers[0] == leader ? 1 : 0];
 }
 
 void SuccessorElection::advance_election() {
@@ -87,8 +96,10 @@ void SuccessorElection::advance_election() {
   }
   if (!is_silent) return;
   if (!silence_) {
+    const NodeId peer = find_other_follower(leader);
+    if (peer == kNoNode) return;
     send_report(
-        silence_.emplace(Silence{.peer = replica_.peers[replica_.peers[0] == leader ? 1 : 0],
+        silence_.emplace(Silence{.peer = peer,
                                  .preferred_node = choose_successor(context_.topology, context_.cluster_view,
                                                                     replica_.shard, leader)}));
   }

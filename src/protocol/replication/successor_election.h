@@ -37,6 +37,8 @@ class SuccessorElection {
     SilenceReport report;
   };
 
+  // Returns kNoNode unless this replica and `leader` are two of the three copies.
+  NodeId find_other_follower(NodeId leader) const;
   void send_report(Silence& silence);
   // Returns the report of the other follower if that must lead next, and this replica must vote for it now.
   const PeerReport* find_successor(const Silence& silence) const;

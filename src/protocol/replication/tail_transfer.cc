@@ -13,7 +13,7 @@ void TailTransfer::on_heartbeat() {
   if (!is_candidate() || next_request_time_ == Time::min()) {
     next_request_time_ = context_.clock.now + kRequestInterval;
   } else if (context_.clock.now >= next_request_time_) {
-    for (const NodeId peer : replica_.peers) send_request(peer);
+    for (const NodeId peer : replica_.list_peers()) send_request(peer);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/replication/voter_placement.h"
 
 #include <algorithm>
+#include <span>
 
 namespace tideline {
 namespace {
@@ -11,6 +12,10 @@ constexpr size_t kMaxCandidateCount = 3;
 // A membership can name an arbiter that has joined in a later topology than this node has.
 bool is_reachable(const ReplicationContext& context, NodeId node) {
   return context.topology.has_node(node) && context.cluster_view.is_reachable(node);
+}
+
+std::span<const NodeId> list_slot_copies(const Membership& membership) {
+  return std::span(membership.copies).first(kVoterCount);
 }
 
 }  // namespace
@@ -33,6 +38,7 @@ bool VoterPlacement::is_absent(NodeId node) const {
 
 std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership, VoterSlot slot) const {
   const Topology& topology = context_.topology;
+  if (!membership.has_only_nodes_below(topology.nodes.size())) return {};
   const SiteId absent_site = topology.nodes[membership.copies[slot]].site;
   std::vector<NodeId> candidates;
   for (NodeId node = 0; node < topology.nodes.size(); ++node) {
@@ -40,8 +46,9 @@ std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership
     const auto excludes_node = [&](NodeId copy) {
       return copy == node || (topology.nodes[copy].site == site && site != absent_site);
     };
-    if (topology.nodes[node].is_active() && context_.cluster_view.is_reachable(node) &&
-        !context_.peer_health.is_on_probation(node) && std::ranges::none_of(membership.copies, excludes_node))
+    if (topology.nodes[node].may_be_arbiter() && context_.cluster_view.is_reachable(node) &&
+        !context_.peer_health.is_on_probation(node) &&
+        std::ranges::none_of(list_slot_copies(membership), excludes_node))
       candidates.push_back(node);
   }
   // What has stopped the copy may stop the rest of its site too.
@@ -56,7 +63,7 @@ std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership
 std::vector<NodeId> VoterPlacement::update_placement(const Membership& membership) {
   replacement_.reset();
   std::vector<NodeId> nodes = membership.list_arbiters();
-  const bool has_arbiter = !nodes.empty();
+  const bool has_arbiter = !nodes.empty() || membership.has_displaced_voter();
   std::erase_if(nodes, [&](NodeId node) { return !context_.topology.has_node(node); });
   std::optional<VoterSlot> vacant_slot;
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
@@ -64,17 +71,20 @@ std::vector<NodeId> VoterPlacement::update_placement(const Membership& membershi
     const NodeId voter = membership.voters[slot].node;
     // A removed arbiter never returns, whereas the copy may. Another arbiter can follow.
     const bool is_leaving = voter < context_.topology.nodes.size() &&
-                            context_.topology.nodes[voter].membership > NodeMembership::kActive;
+                            (context_.topology.nodes[voter].membership > NodeMembership::kActive ||
+                             context_.topology.nodes[voter].is_draining);
     if (voter != copy && (has_recent_contact(copy) || is_leaving)) {
       replacement_ = {slot, copy};
       return nodes;
     }
     if (is_absent(voter) && (voter != copy || !has_arbiter)) vacant_slot = slot;
   }
-  // A change that the two other copies cannot complete would only add the arbiter to every quorum.
-  if (!vacant_slot ||
-      std::ranges::count_if(membership.copies, [&](NodeId copy) { return has_recent_contact(copy); }) < 2)
-    return nodes;
+  // A change that the two other copies cannot complete would only add the arbiter to every quorum. They need
+  // a direct link, since no relay carries epochs.
+  const auto can_store_epochs = [&](NodeId copy) {
+    return has_recent_contact(copy) && (copy == context_.node || context_.cluster_view.is_connected(copy));
+  };
+  if (!vacant_slot || std::ranges::count_if(list_slot_copies(membership), can_store_epochs) < 2) return nodes;
   for (const NodeId candidate : list_candidates(membership, *vacant_slot)) {
     nodes.push_back(candidate);
     if (!replacement_ && has_recent_contact(candidate)) replacement_ = {*vacant_slot, candidate};

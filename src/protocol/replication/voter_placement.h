@@ -18,6 +18,8 @@ class VoterPlacement {
 
   // Call it at every heartbeat. Returns the nodes without a copy that the leader must ask for a reply.
   std::vector<NodeId> update_placement(const Membership& membership);
+  // The copies have changed, so the last choice may put two voters at one site.
+  void forget_replacement() { replacement_.reset(); }
   // Returns the node that should hold `slot`, which has `voter` now.
   // Another node than that has replied, or is the displaced copy.
   NodeId get_desired_node(VoterSlot slot, const Voter& voter) const {

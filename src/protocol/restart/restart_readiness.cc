@@ -1,5 +1,7 @@
 #include "protocol/restart/restart_readiness.h"
 
+#include "protocol/replication/copies.h"
+
 namespace tideline {
 
 void RestartReadiness::update_replica(const ReplicaStatus& status) {
@@ -23,7 +25,7 @@ void RestartReadiness::update_replica(const ReplicaStatus& status) {
 void RestartReadiness::send_reports(bool is_stopping, Outbox& outbox) const {
   std::map<NodeId, ReadinessReport> reports;
   for (const auto& [shard, state] : shards_) {
-    for (const NodeId peer : topology_.shards[shard].replicas) {
+    for (const NodeId peer : list_copies(topology_, cluster_view_, shard)) {
       if (peer != node_)
         reports[peer].replicas.push_back({shard, !is_stopping && now_ < state.caught_up_until});
     }
@@ -34,9 +36,7 @@ void RestartReadiness::send_reports(bool is_stopping, Outbox& outbox) const {
 void RestartReadiness::record_report(NodeId sender, const ReadinessReport& report) {
   for (const auto& [shard, is_ready] : report.replicas) {
     const auto entry = shards_.find(shard);
-    if (entry == shards_.end()) continue;
-    if (const int index = topology_.find_replica_index(shard, sender); index >= 0)
-      entry->second.peers[index] = {is_ready, now_ + timeouts_.readiness_expiry};
+    if (entry != shards_.end()) entry->second.peers[sender] = {is_ready, now_ + timeouts_.readiness_expiry};
   }
 }
 
@@ -47,11 +47,12 @@ bool RestartReadiness::has_caught_up(ShardId shard) const {
 
 bool RestartReadiness::is_needed(ShardId shard) const {
   const auto entry = shards_.find(shard);
-  if (entry == shards_.end()) return false;
+  const ReplicaNodes copies = list_copies(topology_, cluster_view_, shard);
+  if (entry == shards_.end() || std::ranges::count(copies, node_) == 0) return false;
   int running_count = 0;
   int ready_count = 0;
-  for (const PeerReplica& peer : entry->second.peers) {
-    if (now_ >= peer.expiry_time) continue;
+  for (const auto& [node, peer] : entry->second.peers) {
+    if (now_ >= peer.expiry_time || std::ranges::count(copies, node) == 0) continue;
     ++running_count;
     ready_count += peer.is_ready ? 1 : 0;
   }

@@ -2,7 +2,6 @@
 // guides planned restarts, so safety never depends on it.
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -47,8 +46,7 @@ class RestartReadiness {
   struct ShardState {
     std::optional<Target> target;
     Time caught_up_until = Time::min();
-    // Indexed like Topology::Shard::replicas. This node's entry is always expired.
-    std::array<PeerReplica, kReplicaCount> peers;
+    std::map<NodeId, PeerReplica> peers;
   };
 
   const Topology& topology_;

@@ -19,8 +19,8 @@ void FailureDetector::set_topology(const Topology& topology) {
   peers_.resize(topology.nodes.size());
   for (Peer& peer : peers_) peer.is_watched = false;
   for (const Topology::Shard& shard : topology.shards) {
-    if (std::ranges::count(shard.replicas, node_) == 0) continue;
-    for (const NodeId node : shard.replicas) peers_[node].is_watched = node != node_;
+    if (!shard.may_hold_copy(node_)) continue;
+    for (const NodeId node : shard.list_holders()) peers_[node].is_watched = node != node_;
   }
 }
 

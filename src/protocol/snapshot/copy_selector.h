@@ -12,8 +12,8 @@ namespace tideline {
 
 class CopySelector {
  public:
-  CopySelector(const Topology::Shard& shard, const ClusterView& cluster_view, NodeId own_node) {
-    for (size_t index = 0; index < copies_.size(); ++index) copies_[index].node = shard.replicas[index];
+  CopySelector(const ReplicaNodes& copies, const ClusterView& cluster_view, NodeId own_node) {
+    for (size_t index = 0; index < copies_.size(); ++index) copies_[index].node = copies[index];
     std::ranges::sort(copies_, {}, [&](const Copy& copy) {
       return std::tuple(copy.node != own_node, !cluster_view.is_connected(copy.node),
                         cluster_view.get_round_trip(copy.node), copy.node);

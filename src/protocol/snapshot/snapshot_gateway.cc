@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "model/result_limit.h"
 #include "protocol/planted_bug.h"
+#include "protocol/replication/copies.h"
 #include "protocol/snapshot/copy_selector.h"
 #include "protocol/snapshot/read_server.h"
 
@@ -88,7 +89,9 @@ void SnapshotGateway::submit_read(ClientTag tag, ClientId client, std::string_vi
 }
 
 void SnapshotGateway::add_part(Send& send, ShardId shard) const {
-  send.parts.push_back({shard, {context_.topology.shards[shard], context_.cluster_view, context_.node}});
+  send.parts.push_back(
+      {shard,
+       {list_copies(context_.topology, context_.cluster_view, shard), context_.cluster_view, context_.node}});
 }
 
 void SnapshotGateway::split_operations(Send& send) {
@@ -201,7 +204,8 @@ bool SnapshotGateway::resume_postponed_part(Send& send) {
   Part& part = *std::ranges::find_if(send.parts, &Part::is_postponed);
   part.is_postponed = false;
   part.is_alone = true;
-  part.copies = {context_.topology.shards[part.shard], context_.cluster_view, context_.node};
+  part.copies = {list_copies(context_.topology, context_.cluster_view, part.shard), context_.cluster_view,
+                 context_.node};
   return ask_next_copy(send, part);
 }
 

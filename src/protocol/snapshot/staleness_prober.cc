@@ -13,7 +13,7 @@ void StalenessProber::send_probes() {
                        .last_index = replica_.log.get_last_index(),
                        .clock = context_.get_cluster_clock(),
                        .follower_incarnation = replica_.incarnation.get_voter().incarnation};
-  for (const NodeId peer : replica_.peers) {
+  for (const NodeId peer : replica_.list_peers()) {
     if (is_leader() || peer == election.get_leader())
       context_.outbox.send_message(peer, replica_.shard, probe);
   }

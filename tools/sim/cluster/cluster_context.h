@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string_view>
 
 #include "sim/cluster/cluster_spec.h"
@@ -32,6 +33,8 @@ struct ClusterContext {
   SendTracker& sends;
   ClusterObservers observers;
   bool are_clocks_paused = false;
+  // The last version of SimulatedCluster::publish_topology.
+  std::optional<Topology> published_topology;
 };
 
 }  // namespace tideline::sim

@@ -29,6 +29,26 @@ const char* find_replica_problem(const ReplicaStatus& replica, const ReplicaStat
   return nullptr;
 }
 
+// Returns what keeps the copies from being the desired ones, or an empty string.
+std::string find_placement_problem(const SimulatedCluster& cluster) {
+  const Topology& topology = cluster.get_topology();
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_member()) continue;
+    if (!node.has_workers()) return fmt::format("node {} has not started", node.get_id());
+    for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+      const bool is_desired = topology.find_replica_index(shard, node.get_id()) >= 0;
+      if (node.get_disk().has_replica(shard) && !is_desired)
+        return fmt::format("node {} keeps a copy of shard {}", node.get_id(), shard);
+      if (!is_desired) continue;
+      const std::optional<ReplicaStatus> status = node.get_replica_status(shard);
+      if (!status) return fmt::format("node {} lacks a copy of shard {}", node.get_id(), shard);
+      if (status->role == Role::kLeader && !status->placement.is_settled)
+        return fmt::format("the membership of shard {} is changing", shard);
+    }
+  }
+  return {};
+}
+
 // Ignores the control packets, among which there are always heartbeats.
 bool has_charges(const NodeMemory& memory) {
   return !memory.leaders.is_empty() || !memory.followers.is_empty() || !memory.retained_results.is_empty() ||
@@ -38,6 +58,7 @@ bool has_charges(const NodeMemory& memory) {
 
 // Returns what keeps the cluster from being settled, or an empty string.
 std::string find_problem(const SimulatedCluster& cluster) {
+  if (std::string problem = find_placement_problem(cluster); !problem.empty()) return problem;
   for (const SimulatedNode& node : cluster.get_nodes()) {
     if (node.is_member() && !node.is_recovered())
       return fmt::format("node {} has not started or not recovered", node.get_id());
@@ -46,6 +67,7 @@ std::string find_problem(const SimulatedCluster& cluster) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
     for (const WorkerStatus& status : node.get_worker_statuses()) {
       if (status.pending_send_count != 0) return fmt::format("node {} reports pending sends", node.get_id());
+      if (status.unreleased_shard_count != 0) return fmt::format("node {} awaits a release", node.get_id());
       if (status.snapshot_read_count != 0) return fmt::format("node {} holds snapshot reads", node.get_id());
       for (const ReplicaStatus& replica : status.replicas) {
         const SimulatedNode& home =
@@ -68,9 +90,7 @@ std::string find_problem(const SimulatedCluster& cluster) {
 std::string find_catch_up_problem(const SimulatedCluster& cluster,
                                   std::map<ShardId, EpochIndex>& target_indexes) {
   const auto& shards = cluster.get_topology().shards;
-  for (const SimulatedNode& node : cluster.get_nodes()) {
-    if (node.is_member() && !node.has_workers()) return fmt::format("node {} has not started", node.get_id());
-  }
+  if (std::string problem = find_placement_problem(cluster); !problem.empty()) return problem;
   for (ShardId shard = 0; shard < shards.size(); ++shard) {
     const ReplicaStatus home = cluster.get_node(shards[shard].replicas[0]).get_replica_status(shard).value();
     for (const NodeId node : shards[shard].replicas) {

@@ -93,6 +93,46 @@ void SimulatedCluster::request_digest(ShardId shard) {
   post_to_leader(shard, [=](Worker& worker) { worker.request_digest(shard); });
 }
 
+void SimulatedCluster::publish_topology(Topology topology) {
+  const Topology& previous = get_confirmed_topology();
+  if (topology == previous) return;
+  topology.original_fingerprint = previous.compute_fingerprint();
+  topology.version = previous.get_next_version();
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (topology.shards[shard].placement_version != topology.version) continue;
+    context_.environment.print_trace("topology version {} places shard {} on [{}]", topology.version, shard,
+                                     fmt::join(topology.shards[shard].replicas, " "));
+  }
+  const size_t previous_node_count = previous.nodes.size();
+  if (!spec_.first_topology) spec_.first_topology = spec_.topology;
+  std::vector<Topology::Node> all_nodes = std::move(spec_.topology.nodes);
+  std::ranges::copy(topology.nodes, all_nodes.begin());
+  spec_.topology = topology;
+  spec_.topology.nodes = std::move(all_nodes);
+  const bool is_first_change = !std::exchange(context_.published_topology, topology);
+  for (size_t node = previous_node_count; node < topology.nodes.size(); ++node) {
+    nodes_[node].replace_disk({});
+    nodes_[node].start_process();
+  }
+  if (is_first_change) spread_topology();
+}
+
+void SimulatedCluster::set_replicas(ShardId shard, const ReplicaNodes& replicas) {
+  Topology topology = get_confirmed_topology();
+  topology.set_replicas(shard, replicas);
+  publish_topology(std::move(topology));
+}
+
+void SimulatedCluster::spread_topology() {
+  for (SimulatedNode& node : nodes_) {
+    if (!node.is_member()) node.crash_process();
+  }
+  SimulatedProcess* process = nodes_[context_.environment.random.draw_index(nodes_.size())].get_process();
+  if (process != nullptr && process->get_topology().version < get_confirmed_topology().version)
+    process->adopt_topology(get_confirmed_topology());
+  context_.environment.scheduler.schedule_task(std::chrono::milliseconds(100), [this] { spread_topology(); });
+}
+
 void SimulatedCluster::heal_faults() {
   context_.environment.print_trace("all faults end");
   network_.remove_all_faults();
@@ -110,7 +150,8 @@ void SimulatedCluster::heal_faults() {
 NodeId SimulatedCluster::find_leader(ShardId shard) const {
   NodeId leader = kNoNode;
   Term highest_term = 0;
-  for (const NodeId node : spec_.topology.shards[shard].replicas) {
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (!get_node(node).get_disk().has_replica(shard)) continue;
     const std::optional<ReplicaStatus> status = get_node(node).get_replica_status(shard);
     if (!status || status->role != Role::kLeader || status->term < highest_term) continue;
     leader = node;

@@ -55,6 +55,17 @@ class SimulatedCluster {
   // Writes without a request time get this one.
   void set_default_request_time(uint64_t time) { default_request_time_ = time; }
 
+  // Returns the last result of publish_topology, or the first topology.
+  const Topology& get_confirmed_topology() const {
+    return context_.published_topology ? *context_.published_topology : spec_.get_first_topology();
+  }
+  // Makes a changed copy of get_confirmed_topology() the next version, as if shard 0 had confirmed it. Random
+  // nodes learn it, and pass it on. The nodes that it adds start on empty disks, and those that it removes
+  // stop.
+  void publish_topology(Topology topology);
+  // Publishes a topology with other desired copies.
+  void set_replicas(ShardId shard, const ReplicaNodes& replicas);
+
   // Ends every fault and starts every node that is down. Wall clocks keep their offsets.
   void heal_faults();
 
@@ -66,6 +77,7 @@ class SimulatedCluster {
   std::string describe_replicas() const;
 
  private:
+  void spread_topology();
   void post_to_leader(ShardId shard, const SimulatedWorker::Input& input);
 
   ClusterSpec spec_;

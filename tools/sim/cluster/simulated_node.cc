@@ -50,7 +50,8 @@ void SimulatedNode::open_log() {
 }
 
 bool SimulatedNode::is_member() const {
-  const std::optional<Topology>& saved = machine_->disk.topology;
+  const std::optional<Topology>& saved =
+      cluster_.published_topology ? cluster_.published_topology : machine_->disk.topology;
   const Topology& topology = saved ? *saved : cluster_.spec.get_first_topology();
   return id_ < topology.nodes.size() && topology.nodes[id_].membership <= NodeMembership::kActive;
 }
@@ -60,6 +61,9 @@ void SimulatedNode::start_process(const SiteWaiver& waiver) {
   cluster_.environment.print_trace("node {} starts", id_);
   // The machines of a node share its clocks.
   if (!has_other_machine()) clock_.reset_monotonic_time();
+  // `join` and `rebuild` get the topology from a peer.
+  if (Disk& disk = machine_->disk; !disk.topology && !disk.replica_shards && disk.is_log_lost())
+    disk.topology = cluster_.published_topology;
   open_log();
   machine_->process = std::make_unique<SimulatedProcess>(cluster_, id_, machine_->disk, clock_, waiver);
   update_suspension();

@@ -25,7 +25,8 @@ class SimulatedNode {
 
   // Saves `topology`, which has this node, as `tideline join` and `rebuild` do.
   void join_cluster(const Topology& topology) { machine_->disk.topology = topology; }
-  // False if the node's own topology lacks it or is removing it. It then does not start.
+  // False if the published topology, or else the node's own, lacks it or is removing it. It then does not
+  // start.
   bool is_member() const;
   void start_process(const SiteWaiver& waiver = {});
   void crash_process(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);

@@ -10,6 +10,16 @@ namespace {
 
 bool is_majority(unsigned replica_mask) { return std::popcount(replica_mask) > kReplicaCount / 2; }
 
+bool are_at_three_sites(const Topology& topology, const Membership& membership) {
+  std::set<SiteId> voter_sites;
+  std::set<SiteId> copy_sites;
+  for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
+    voter_sites.insert(topology.nodes[membership.voters[slot].node].site);
+    copy_sites.insert(topology.nodes[membership.copies[slot]].site);
+  }
+  return voter_sites.size() == kVoterCount && copy_sites.size() == kVoterCount;
+}
+
 }  // namespace
 
 void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch) {
@@ -22,12 +32,15 @@ void ReplicationMonitor::record_synced_epoch(NodeId node, ShardId shard, const E
       require_condition(shards_[shard].leaders.try_emplace(epoch.term, leader).first->second == leader,
                         "shard {} has two leaders in term {}", shard, epoch.term);
       for (const NodeId arbiter : header.membership.list_arbiters()) shards_[shard].arbiters.insert(arbiter);
+      shards_[shard].memberships[{epoch.term, epoch.index}] = header.membership;
+      require_condition(are_at_three_sites(topology_, header.membership),
+                        "shard {} has two voters or copies at one site at index {}", shard, epoch.index);
     }
   }
   require_condition(*synced.payload == *epoch.payload,
                     "node {} synced a second payload for shard {} term {} index {}", node, shard, epoch.term,
                     epoch.index);
-  synced.replica_mask |= 1U << topology_.find_replica_index(shard, node);
+  synced.replica_mask |= 1U << topology_.nodes[node].site;
 }
 
 void ReplicationMonitor::record_synced_vote(const Voter& voter, ShardId shard, const VoteState& vote_state) {
@@ -72,6 +85,26 @@ bool ReplicationMonitor::is_request_durable(ShardId shard, std::string_view requ
 void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {
   require_condition(is_request_durable(origin, request_id),
                     "request {} was confirmed before a majority of shard {} synced it", request_id, origin);
+}
+
+void ReplicationMonitor::check_release(NodeId node, ShardId shard, const LogEnd& log_end,
+                                       const LogEnd& bound) const {
+  const ShardRecord& record = shards_[shard];
+  const auto is_release = [&](const auto& entry) {
+    const auto& [position, membership] = entry;
+    return log_end <= position && position <= bound && !membership.has_copy(node) &&
+           is_majority(record.synced_epochs.at({position.index, position.term}).replica_mask);
+  };
+  require_condition(
+      std::ranges::any_of(record.memberships, is_release),
+      "node {} deletes shard {} at term {} index {}, with the bound term {} index {}, without a release",
+      node, shard, log_end.term, log_end.index, bound.term, bound.index);
+}
+
+bool ReplicationMonitor::was_member(NodeId node, ShardId shard) const {
+  return was_arbiter(node, shard) || std::ranges::any_of(shards_[shard].memberships, [&](const auto& entry) {
+           return entry.second.has_copy(node);
+         });
 }
 
 std::vector<size_t> ReplicationMonitor::count_durable_epochs() const {

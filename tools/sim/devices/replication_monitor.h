@@ -52,6 +52,16 @@ class ReplicationMonitor {
     const auto& epochs = shards_[shard].synced_epochs;
     return epochs.empty() ? 0 : epochs.rbegin()->first.first;
   }
+  // The replica of `shard` on `node`, whose log ended at `log_end`, is being deleted. A later membership
+  // without it must be on a majority, and `bound` must have reached that.
+  void check_release(NodeId node, ShardId shard, const LogEnd& log_end, const LogEnd& bound) const;
+  // Returns the membership at the greatest synced position, with that position, or null.
+  const std::pair<const LogEnd, Membership>* find_latest_membership(ShardId shard) const {
+    const auto& memberships = shards_[shard].memberships;
+    return memberships.empty() ? nullptr : &*memberships.rbegin();
+  }
+  // True if a synced membership of `shard` has named `node` as a copy or an arbiter.
+  bool was_member(NodeId node, ShardId shard) const;
   // True if a synced membership of `shard` has named `node` as its arbiter.
   bool was_arbiter(NodeId node, ShardId shard) const { return shards_[shard].arbiters.contains(node); }
   // Returns, for each shard, how many epochs a majority has synced.
@@ -62,7 +72,7 @@ class ReplicationMonitor {
     std::shared_ptr<const std::string> payload;
     // The payload after decoding.
     std::string records;
-    // One bit per replica index.
+    // One bit per site.
     unsigned replica_mask = 0;
   };
   struct ShardRecord {
@@ -73,6 +83,7 @@ class ReplicationMonitor {
     std::map<std::tuple<Term, NodeId, Incarnation>, Voter> votes;
     std::map<Term, Voter> leaders;
     std::set<NodeId> arbiters;
+    std::map<LogEnd, Membership> memberships;
     std::map<EpochIndex, Term> applied_terms;
     std::map<EpochIndex, uint64_t> row_digests;
   };

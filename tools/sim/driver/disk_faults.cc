@@ -1,5 +1,7 @@
 #include "sim/driver/disk_faults.h"
 
+#include <span>
+
 namespace tideline::sim {
 
 DiskFaults::DiskFaults(SimulatedCluster& cluster) : cluster_(cluster) {
@@ -31,7 +33,7 @@ bool DiskFaults::damage_replicas(NodeId node) {
 bool DiskFaults::damage_running_stores(NodeId node) {
   if (!cluster_.get_node(node).has_workers() || !begin_fault(node)) return false;
   for (ShardId shard = 0; shard < cluster_.get_topology().shards.size(); ++shard) {
-    if (cluster_.get_topology().find_replica_index(shard, node) < 0 ||
+    if (!cluster_.get_node(node).get_disk().has_replica(shard) ||
         cluster_.get_environment().random.draw_bool(0.5))
       continue;
     cluster_.get_node(node).get_process()->get_worker(shard).rebuild_replica(shard);
@@ -65,13 +67,22 @@ void DiskFaults::destroy_other_machine(NodeId node) {
   fault_indexes_ = destroyed_indexes_;
 }
 
-bool DiskFaults::has_arbiter_recovered(NodeId node) const {
+bool DiskFaults::has_former_member_recovered(NodeId node) const {
+  const ReplicationMonitor& monitor = cluster_.get_monitor();
+  const Disk& disk = cluster_.get_node(node).get_disk();
   for (const auto& [shard, fault_index] : fault_indexes_) {
-    if (!cluster_.get_monitor().was_arbiter(node, shard)) continue;
-    for (const NodeId copy : cluster_.get_topology().shards[shard].replicas) {
+    const bool has_moved = cluster_.get_topology().shards[shard].placement_version > 0;
+    if (has_moved ? !monitor.was_member(node, shard) : !monitor.was_arbiter(node, shard)) continue;
+    const auto& [position, membership] = *monitor.find_latest_membership(shard);
+    for (const NodeId copy : std::span(membership.copies).first(kVoterCount)) {
       const std::optional<ReplicaStatus> replica = cluster_.get_node(copy).get_replica_status(shard);
       if (!replica || replica->is_unverified || replica->applied_index <= fault_index) return false;
     }
+    if (!has_moved || !cluster_.get_node(node).is_member()) continue;
+    const auto stored = disk.shards.find(shard);
+    if (stored == disk.shards.end() ||
+        std::max(stored->second.log_end, stored->second.vote_state.min_log_end) < position)
+      return false;
   }
   return true;
 }
@@ -83,7 +94,8 @@ bool DiskFaults::has_damaged_site_recovered() const {
       const std::optional<ReplicaStatus> replica = node.get_replica_status(entry.first);
       return !replica || replica->applied_index > entry.second;
     };
-    return !node.has_other_machine() && node.is_recovered() && has_arbiter_recovered(node.get_id()) &&
+    return !node.has_other_machine() && (node.is_recovered() || !node.is_member()) &&
+           has_former_member_recovered(node.get_id()) &&
            std::ranges::all_of(destroyed_indexes_, has_later_epoch);
   });
 }
@@ -93,6 +105,7 @@ bool DiskFaults::is_site_intact(NodeId node) const {
 }
 
 bool DiskFaults::begin_fault(NodeId node) {
+  if (!cluster_.get_node(node).is_member()) return false;
   const SiteId site = cluster_.get_topology().nodes[node].site;
   if (site != damaged_site_ && !has_damaged_site_recovered()) return false;
   damaged_site_ = site;

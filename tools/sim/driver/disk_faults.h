@@ -40,8 +40,9 @@ class DiskFaults {
 
  private:
   bool has_damaged_site_recovered() const;
-  // True if the shards that have used `node` as their arbiter no longer need what it has acknowledged.
-  bool has_arbiter_recovered(NodeId node) const;
+  // True if the shards that have used `node` as their arbiter, or have moved, no longer need what it has
+  // acknowledged, and its disk has their latest membership or a release by it.
+  bool has_former_member_recovered(NodeId node) const;
   // Returns false if the fault model forbids a fault at `node` now.
   bool begin_fault(NodeId node);
   bool replace_disk(NodeId node, const Disk& disk);

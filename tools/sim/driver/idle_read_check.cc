@@ -10,10 +10,13 @@ using namespace std::chrono_literals;
 // Resends `transaction` until it has `outcome`, and returns its token.
 uint64_t execute_transaction(SimulatedCluster& cluster, const Transaction& transaction, Outcome outcome) {
   constexpr int kMaxSendCount = 20;
+  std::vector<NodeId> gateways;
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (node.is_member()) gateways.push_back(node.get_id());
+  }
   std::string last_answer;
   for (int count = 0; count < kMaxSendCount; ++count) {
-    const auto gateway =
-        static_cast<NodeId>(cluster.get_environment().random.draw_index(cluster.get_nodes().size()));
+    const NodeId gateway = cluster.get_environment().random.draw_element(gateways);
     const SendHandle send = cluster.submit_transaction(gateway, transaction);
     require_condition(cluster.run_until([&] { return send->final.has_value(); }, 60s, 20ms),
                       "send {} has no final answer", send->id);

@@ -105,14 +105,14 @@ void check_progress(SimulatedCluster& cluster, const Cuts& cuts) {
 
 }  // namespace
 
-void run_with_lasting_faults(SimulatedCluster& cluster) {
+void run_with_lasting_faults(SimulatedCluster& cluster, bool checks_progress) {
   Random& random = cluster.get_environment().random;
   cluster.run_for(random.draw_duration(2500ms, 3s));
   const Cuts cuts = add_link_faults(cluster);
   cluster.run_for(random.draw_duration(1s));
   if (random.draw_bool(0.4)) pause_nodes(cluster);
   cluster.run_for(kAdaptationDuration);
-  check_progress(cluster, cuts);
+  if (checks_progress) check_progress(cluster, cuts);
   cluster.heal_faults();
 }
 

@@ -4,6 +4,7 @@
 #include "sim/driver/fault_injector.h"
 #include "sim/driver/idle_read_check.h"
 #include "sim/driver/lasting_faults.h"
+#include "sim/driver/placement_driver.h"
 #include "sim/driver/random_spec.h"
 #include "sim/driver/retention_driver.h"
 #include "sim/driver/workload_driver.h"
@@ -18,6 +19,7 @@ constexpr uint64_t kLastingFaultRunInterval = 2 * kRollbackRunInterval;
 // Coprime with those, so that data expires under every kind of fault.
 constexpr uint64_t kRetentionRunInterval = 5;
 constexpr double kRetryRunProbability = 0.05;
+constexpr double kMoveRunProbability = 0.25;
 // The default of StorageOptions::snapshot_timeout.
 constexpr Duration kCatchUpTimeout = 30s;
 
@@ -58,7 +60,9 @@ RunStatistics run_random_simulation(Environment& environment) {
   // A retry run rolls back writes that an attempt has observed, while its origin retries it after a lock
   // conflict. That needs many transactions in flight on the shards that survive.
   const bool is_retry_run = random.draw_bool(kRetryRunProbability);
-  ClusterSpec spec = is_retry_run ? draw_large_cluster_spec(random) : draw_cluster_spec(random);
+  const bool is_move_run = !is_retry_run && random.draw_bool(kMoveRunProbability);
+  ClusterSpec spec = is_retry_run ? draw_large_cluster_spec(random)
+                                  : (is_move_run ? draw_growing_cluster_spec : draw_cluster_spec)(random);
   if (environment.is_tracing) environment.print_trace("{}", describe_cluster_spec(spec));
   SimulatedCluster cluster(environment, std::move(spec));
   FaultInjector injector(cluster);
@@ -90,12 +94,15 @@ RunStatistics run_random_simulation(Environment& environment) {
   }
   WorkloadDriver driver(cluster, workload_options, requests_per_second, max_pending_count);
   driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
+  std::optional<PlacementDriver> placement_driver;
+  if (is_move_run) placement_driver.emplace(cluster);
 
   if (!is_retry_run && workload_options.seed % kLastingFaultRunInterval == 1) {
-    run_with_lasting_faults(cluster);
+    run_with_lasting_faults(cluster, /*checks_progress=*/!is_move_run);
   } else {
     injector.run_with_faults(random.draw_duration(3s, 9s));
   }
+  placement_driver.reset();
   if (retention_driver) retention_driver->stop_requests();
   const checker::CheckStatistics history = driver.finish_and_check();
   const uint64_t expired_count = retention_driver ? retention_driver->finish_and_check() : 0;

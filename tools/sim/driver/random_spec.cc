@@ -64,11 +64,8 @@ DiskProfile draw_disk_profile(Random& random) {
           .snapshot_chunk_bytes = random.draw_element<size_t>({2048, 8192, 65536})};
 }
 
-}  // namespace
-
-ClusterSpec draw_cluster_spec(Random& random) {
+ClusterSpec draw_spec(Random& random, int nodes_per_site) {
   const int site_count = random.draw_element({3, 5});
-  const int nodes_per_site = random.draw_element({1, 1, 1, 2});
   ClusterSpec spec = make_cluster_spec(site_count, nodes_per_site, random.draw_integer(2, 8));
   const int round_trip_divisor = random.draw_element({1, 1, 5, 50});
   for (std::vector<Duration>& round_trips : spec.round_trips) {
@@ -81,6 +78,22 @@ ClusterSpec draw_cluster_spec(Random& random) {
   spec.disk.version_eviction_rate = random.draw_element({0.0, 0.0, 0.0, 0.05});
   spec.max_jitter = random.draw_element<Duration>({50us, 2ms, 10ms});
   spec.max_wake_delay = random.draw_element<Duration>({20us, 500us, 4ms});
+  return spec;
+}
+
+}  // namespace
+
+ClusterSpec draw_cluster_spec(Random& random) { return draw_spec(random, random.draw_element({1, 1, 1, 2})); }
+
+ClusterSpec draw_growing_cluster_spec(Random& random) {
+  ClusterSpec spec = draw_spec(random, /*nodes_per_site=*/2);
+  const size_t site_count = spec.topology.sites.size();
+  const size_t node_count = site_count + random.draw_index(site_count + 1);
+  for (Topology::Shard& shard : spec.topology.shards) {
+    for (NodeId& node : shard.replicas)
+      node = static_cast<NodeId>(node % (node < node_count ? node_count : site_count));
+  }
+  spec.first_topology.emplace(spec.topology).nodes.resize(node_count);
   return spec;
 }
 
