@@ -34,7 +34,4 @@ passed two records early. The new store's barrier adds them, and `RunningDamageT
 `Topology::assign_workers` runs once per start, and covers the shards without a replica too. No later topology changes its result, so a replica that is
 added goes to the worker that already gets the shard's messages.
 
-## Not done
-
-The set of a node's replicas is still fixed at the start. A move also needs the data directory to record which copies exist, directories that come and go
-in `RemovalDetector`, `Scrubber` and `MountMarkers`, and memory shares that follow the replica count.
+[Creating and deleting replicas](replica-lifecycle.md) builds on this.

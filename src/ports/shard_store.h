@@ -11,6 +11,7 @@
 
 #include "model/horizons.h"
 #include "model/ids.h"
+#include "model/partition_set.h"
 #include "model/value.h"
 #include "ports/row_access.h"
 #include "ports/versioned_reader.h"
@@ -88,6 +89,17 @@ class ShardStore {
   virtual void set_horizons(const Horizons& /*horizons*/) {}
   // Returns the last Horizons::purge that is complete: no file of the node has the data that it covers.
   virtual PurgeScope get_purged_scope() const { return {}; }
+  // Gives up the rows of all other partitions, from the next checkpoint on. `partitions` is a part of the
+  // earlier set, or equal to it. Digests omit those rows. Versioned reads below `clock`, which exceeds the
+  // clock of each of their writes, return them or are too old. The other reads may return them or not.
+  virtual void set_owned_partitions(const PartitionSet& /*partitions*/, uint64_t /*clock*/) {}
+  // True if the node has no store of `child` with a checkpoint, and no fork_store of this store is running.
+  virtual bool needs_fork(ShardId /*child*/) const { return false; }
+  // Starts to create a replica of `child` that has `checkpoint`, and the rows of `partitions` and the
+  // horizons of this store's last started checkpoint. It replaces an empty replica, and keeps any other. It
+  // may fail silently, as when this replica is deleted, and needs_fork is then true again.
+  virtual void fork_store(ShardId /*child*/, const Checkpoint& /*checkpoint*/,
+                          const PartitionSet& /*partitions*/) {}
   // While true, the replica applies no more epochs, and a leader refuses new transactions.
   virtual bool is_backlogged() const = 0;
   // True if the store needs a checkpoint, to free memory, to truncate the log or to serve a snapshot.

@@ -38,7 +38,11 @@ class Worker::State {
         submit_queue_(services.commit, replicas_by_shard_),
         next_heartbeat_(now) {
     services.reporter.set_local_gateway(gateway);
-    for (ReplicaDisk& disk : disks) add_replica(std::move(disk), config.start);
+    for (ReplicaDisk& disk : disks) {
+      const ShardId shard = disk.shard;
+      // A node that has lost its saved topology learns of a split's child from its peers.
+      is_shard(shard) ? add_replica(std::move(disk), config.start) : void(new_disks[shard] = std::move(disk));
+    }
   }
 
   void add_replica(ReplicaDisk disk, const NodeStart& start) {
@@ -292,10 +296,11 @@ class Worker::State {
   void add_new_replicas() {
     std::erase_if(new_disks, [&](auto& entry) {
       auto& [shard, disk] = entry;
-      const std::optional<VoteState> vote_state = disk ? arbiters_.take_vote_state(shard) : std::nullopt;
-      if (!disk || !vote_state) return false;
+      if (!disk || !is_shard(shard)) return false;
+      const std::optional<VoteState> vote_state = arbiters_.take_vote_state(shard);
+      if (!vote_state) return false;
       host_.report_event(shard, vote_state->term, "created a replica");
-      add_later_replica({shard, disk->store, disk->checkpoint, {*vote_state}});
+      add_later_replica({shard, disk->store, disk->checkpoint, {*vote_state, disk->log.epochs}});
       return true;
     });
   }
@@ -634,6 +639,14 @@ void Worker::receive_packet(NodeId sender, std::string_view packet) {
 
 void Worker::set_topology(const Topology& topology) { state_->services.set_topology(topology); }
 
+void Worker::set_replica_shares(const ProtocolOptions& options) {
+  ProtocolOptions& current = state_->services.options;
+  current.max_unconfirmed_bytes = options.max_unconfirmed_bytes;
+  current.max_in_flight_bytes = options.max_in_flight_bytes;
+  current.max_cached_epoch_bytes = options.max_cached_epoch_bytes;
+  current.memory_limits.guaranteed_replica_bytes = options.memory_limits.guaranteed_replica_bytes;
+}
+
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
   state_->services.cluster_view.set_links(links);
   state_->cluster_clock = clock;
@@ -658,6 +671,11 @@ Replica* Worker::find_replica(ShardId shard) { return state_->find_replica(shard
 void Worker::create_replica(ShardId shard, LogEnd bound) { state_->create_replica(shard, bound); }
 
 void Worker::delete_replica(ShardId shard, LogEnd release) { state_->delete_replica(shard, release); }
+
+void Worker::delete_empty_replica(ShardId shard) {
+  Replica* replica = shard < state_->services.topology.shards.size() ? state_->find_replica(shard) : nullptr;
+  if (replica != nullptr && replica->get_log().get_last_index() == 0) state_->delete_replica(shard, {});
+}
 
 bool Worker::remove_replica(ShardId shard) {
   if (state_->find_replica(shard) == nullptr) return false;

@@ -56,6 +56,8 @@ class Worker {
   void receive_packet(NodeId sender, std::string_view packet);
   // `topology` is a successor of the present one, and the node has saved it.
   void set_topology(const Topology& topology);
+  // Adopts the limits of `options` that depend on the node's replica count. A leader keeps its own.
+  void set_replica_shares(const ProtocolOptions& options);
   // `links` is indexed by NodeId.
   void set_links(std::span<const LinkState> links, const ClusterClock& clock);
   // Polls the log and the stores, runs timers, seals epochs and sends packets. Returns the next deadline.
@@ -81,6 +83,8 @@ class Worker {
   void create_replica(ShardId shard, LogEnd bound);
   // Raises the vote state of `shard` to the durable position `release`, and deletes its replica, if any.
   void delete_replica(ShardId shard, LogEnd release);
+  // Makes way for the child of a split, if the replica of `shard` has no checkpoint and no epoch.
+  void delete_empty_replica(ShardId shard);
   // Destroys the replica of `shard` as a crash would, but submits its log records first. The worker no longer
   // uses its store, and reports the replica as recovering. Returns false if it has none.
   bool remove_replica(ShardId shard);

@@ -47,7 +47,8 @@ struct WorkerServices {
   // The worker's own copy, so that the contexts can refer to it across changes. A reference to one of its
   // elements must not outlast an iteration.
   Topology topology;
-  const ProtocolOptions options;
+  // Only Worker::set_replica_shares changes it.
+  ProtocolOptions options;
   const NodeId node;
   const std::shared_ptr<NodeMemory> memory;
   WorkerClock clock;

@@ -14,6 +14,8 @@
 namespace tideline {
 namespace {
 
+constexpr std::string_view kReplicaListName = "replicas";
+constexpr std::string_view kReplicaListRole = "the list of replicas";
 constexpr std::string_view kWaiverName = "waiver";
 constexpr std::string_view kMarkerName = "corrupt";
 // An empty file that distinguishes a store without a checkpoint from a mount point without its volume.
@@ -68,7 +70,8 @@ DataDirectory::DataDirectory(const StorageLocation& location, FileSystem& file_s
               generate_unique_id()}},
       file_system_(file_system) {
   for (ShardId shard = 0; shard < location.topology->shards.size(); ++shard) {
-    if (location.topology->find_replica_index(shard, location.node) >= 0) shards_.push_back(shard);
+    if (location.topology->find_replica_index(shard, location.node) >= 0)
+      replica_list_.shards.push_back(shard);
   }
   if (!path_exists(directory_)) {
     if (if_missing == IfMissing::kRefuse) throw_missing(directory_);
@@ -114,7 +117,7 @@ void DataDirectory::check_loss(const std::optional<Path>& missing_directory) con
 void DataDirectory::check_contents() {
   if (!load_owner()) throw_missing(directory_);
   check_subdirectories();
-  for (const ShardId shard : shards_) {
+  for (const ShardId shard : get_shards()) {
     if (const Path path = get_store_directory(shard) / kManifestName;
         has_earlier_version(file_system_, path)) {
       throw_misplaced_file(path,
@@ -136,7 +139,7 @@ void DataDirectory::check_subdirectories() const {
 
 MountMarkers DataDirectory::get_mount_markers() const {
   std::vector<Path> directories = {directory_ / "data", get_log_directory()};
-  for (const ShardId shard : shards_) directories.push_back(get_store_directory(shard));
+  for (const ShardId shard : get_shards()) directories.push_back(get_store_directory(shard));
   return {file_system_, std::move(directories)};
 }
 
@@ -182,7 +185,7 @@ void DataDirectory::write_record(std::string_view record) {
 
 void DataDirectory::verify_files() const {
   for (const Path& directory : get_copy_directories()) {
-    for (const std::string_view name : {kIdentityName, kRecordName})
+    for (const std::string_view name : {kIdentityName, kRecordName, kReplicaListName})
       read_envelope_file(file_system_, directory / name);
   }
 }
@@ -190,6 +193,7 @@ void DataDirectory::verify_files() const {
 void DataDirectory::check_files_exist() const {
   for (const Path& directory : get_copy_directories()) {
     check_path_exists(directory / kIdentityName);
+    check_path_exists(directory / kReplicaListName);
     if (has_record_) check_path_exists(directory / kRecordName);
   }
 }
@@ -239,7 +243,7 @@ ReportedDamage DataDirectory::read_reported_damage() const {
   spdlog::error("the previous process stopped with: {}", cause);
   const Path path = directory_ / relative_path;
   ReportedDamage damage;
-  for (const ShardId shard : shards_) {
+  for (const ShardId shard : get_shards()) {
     if (path.parent_path() == get_store_directory(shard)) damage.shard = shard;
   }
   for (const uint64_t number : list_segments(get_log_directory())) {
@@ -263,7 +267,7 @@ Path DataDirectory::get_expectation_path(ShardId shard) const {
 
 std::vector<ShardId> DataDirectory::find_missing_checkpoints() const {
   std::vector<ShardId> shards;
-  for (const ShardId shard : shards_) {
+  for (const ShardId shard : get_shards()) {
     const Path directory = get_store_directory(shard);
     if (path_exists(directory / kManifestName) || path_exists(directory / kCheckpointMarkerName)) continue;
     if (expects_checkpoint(shard)) shards.push_back(shard);
@@ -317,8 +321,90 @@ std::optional<std::string> DataDirectory::read_record(const Path& directory) con
 
 bool DataDirectory::load_owner() {
   const std::optional<DirectoryIdentity> stored = read_identity();
-  if (stored) owner_.identity = *stored;
-  return stored.has_value();
+  if (!stored) return false;
+  owner_.identity = *stored;
+  load_replica_list();
+  return true;
+}
+
+void DataDirectory::load_replica_list() {
+  for (const Path& directory : get_copy_directories()) {
+    const std::optional<std::string> bytes = read_unless_corrupt(
+        [&] { return owner_.read_file(file_system_, directory / kReplicaListName, kReplicaListRole); });
+    if (ReplicaList list; bytes && decode(*bytes, list)) {
+      replica_list_ = std::move(list);
+      return;
+    }
+  }
+  // Without a list, no store is given up. The shard's leader releases one that is not needed.
+  for (ShardId shard = 0; shard < topology_.shards.size(); ++shard) {
+    if (path_exists(get_store_directory(shard) / kManifestName))
+      replica_list_.set_state(shard, ReplicaList::State::kPresent);
+  }
+}
+
+ReplicaList DataDirectory::get_replica_list() const {
+  const std::lock_guard lock(replica_list_mutex_);
+  return replica_list_;
+}
+
+void DataDirectory::write_replica_list(ReplicaList list) {
+  lock_file_->check_path();
+  for (const Path& directory : get_copy_directories())
+    owner_.write_file(file_system_, directory / kReplicaListName, kReplicaListRole, encode(list));
+  const std::lock_guard lock(replica_list_mutex_);
+  replica_list_ = std::move(list);
+}
+
+void DataDirectory::set_replica_state(ShardId shard, ReplicaList::State state) {
+  ReplicaList list = get_replica_list();
+  list.set_state(shard, state);
+  write_replica_list(std::move(list));
+}
+
+bool DataDirectory::add_store(ShardId shard, absl::FunctionRef<bool()> fill_directory) {
+  set_replica_state(shard, ReplicaList::State::kObsolete);
+  empty_store_directory(shard);
+  create_store_directories({shard});
+  MountMarkers(file_system_, {get_store_directory(shard)}).update_markers();
+  if (!fill_directory()) return false;
+  set_replica_state(shard, ReplicaList::State::kPresent);
+  return true;
+}
+
+void DataDirectory::remove_store(ShardId shard) { set_replica_state(shard, ReplicaList::State::kObsolete); }
+
+bool DataDirectory::remove_obsolete_file() {
+  const std::vector<ShardId> shards = get_replica_list().obsolete_shards;
+  if (shards.empty()) return false;
+  const ShardId shard = shards.front();
+  const Path directory = get_store_directory(shard);
+  for (const std::string& name : list_volume_entries(directory)) {
+    if (!name.ends_with(".sst")) continue;
+    remove_file_gradually(directory / name);
+    return true;
+  }
+  empty_store_directory(shard);
+  // An operator's mount point or link stays, for a later replica.
+  if (!file_system_.is_mount_point(directory) && !std::filesystem::is_symlink(directory))
+    remove_path(directory);
+  sync_directory(file_system_, directory.parent_path());
+  set_replica_state(shard, ReplicaList::State::kAbsent);
+  return true;
+}
+
+void DataDirectory::remove_obsolete_tables() {
+  // The previous process may have stopped before the list was durable.
+  sync_directory(file_system_, directory_ / "data");
+  for (const ShardId shard : get_replica_list().obsolete_shards) empty_store_directory(shard);
+}
+
+void DataDirectory::empty_store_directory(ShardId shard) {
+  const Path directory = get_store_directory(shard);
+  const std::vector<std::string> names = list_volume_entries(directory);
+  for (const std::string& name : names) remove_path(directory / name);
+  if (!names.empty()) sync_directory(file_system_, directory);
+  remove_path(get_expectation_path(shard));
 }
 
 void DataDirectory::write_identity(const Path& directory) {
@@ -358,7 +444,7 @@ std::optional<Path> DataDirectory::find_missing_directory() const {
   if (!has_log()) return get_log_directory();
   if (const std::vector<ShardId> shards = find_missing_checkpoints(); !shards.empty())
     return get_store_directory(shards.front());
-  for (const ShardId shard : shards_) {
+  for (const ShardId shard : get_shards()) {
     if (list_volume_entries(get_store_directory(shard)).empty()) return get_store_directory(shard);
   }
   return std::nullopt;
@@ -366,8 +452,9 @@ std::optional<Path> DataDirectory::find_missing_directory() const {
 
 void DataDirectory::complete_layout() {
   write_identity(directory_);
-  create_store_directories(shards_);
+  create_store_directories(get_shards());
   write_identity(directory_ / "data");
+  write_replica_list(get_replica_list());
 }
 
 void DataDirectory::create_store_directories(const std::vector<ShardId>& shards) {

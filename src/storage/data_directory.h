@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "storage/log/local_witness.h"
 #include "storage/mount_markers.h"
 #include "storage/node_storage.h"
+#include "storage/replica_list.h"
 
 namespace tideline {
 
@@ -35,8 +37,8 @@ struct Waiver {
   TIDELINE_FIELDS(scope, token)
 };
 
-// The layout of a node's directory, and its small files: the identity, the node record, the waiver and the
-// corruption marker. Methods throw StorageError.
+// The layout of a node's directory, and its small files: the identity, the node record, the list of replicas,
+// the waiver and the corruption marker. Methods throw StorageError.
 //
 // A missing or empty directory, at any level, may be a volume that is not mounted yet. So only declare_loss
 // creates one again, whereas a damaged or missing file is rebuilt automatically.
@@ -68,9 +70,9 @@ class DataDirectory {
   // Notes in the log's directory that it is more than what `init` has left under a mount point.
   void mark_log_used();
   void write_record(std::string_view record);
-  // Throws corruption if a copy of the identity or of the record is damaged on the disk.
+  // Throws corruption if a copy of the identity, the record or the list of replicas is damaged on the disk.
   void verify_files() const;
-  // Throws if a copy of the identity or of the record is missing.
+  // Throws if a copy of one of these is missing.
   void check_files_exist() const;
 
   // Adds `scope` to the waiver of the next start.
@@ -93,9 +95,22 @@ class DataDirectory {
   void remove_discarded_store(ShardId shard);
   bool has_discarded_store(ShardId shard) const;
 
+  // One thread at a time may call this group. Each change of the list is durable.
+  // Empties or creates the directory of `shard`, which has no replica, and lets `fill_directory` add files.
+  // If that returns true, it lists the replica. Returns that result.
+  bool add_store(ShardId shard, absl::FunctionRef<bool()> fill_directory);
+  // Lists the replica of `shard` as obsolete. Its files stay.
+  void remove_store(ShardId shard);
+  // Removes one table of an obsolete store, or the rest of one that has none. Returns false if none is left.
+  bool remove_obsolete_file();
+  // Frees their space at once, and writes nothing.
+  void remove_obsolete_tables();
+
   const Path& get_path() const { return directory_; }
   const FileOwner& get_owner() const { return owner_; }
-  const std::vector<ShardId>& get_shards() const { return shards_; }
+  // Until the directory's list is read, and in a new directory, these are the topology's desired copies.
+  std::vector<ShardId> get_shards() const { return get_replica_list().shards; }
+  bool has_replica(ShardId shard) const { return std::ranges::binary_search(get_shards(), shard); }
   // The two directories that have a copy of the identity and of the record. The first copy is written first.
   std::array<Path, 2> get_copy_directories() const { return {directory_ / "data", directory_}; }
   Path get_log_directory() const { return directory_ / "data" / "log"; }
@@ -107,8 +122,14 @@ class DataDirectory {
   std::optional<std::string> read_record(const Path& directory) const;
   // Refuses another node's directory. Returns none if it has no intact identity and no data.
   std::optional<DirectoryIdentity> read_identity() const;
-  // Sets owner_ from the disk, and returns false if the directory is empty.
+  // Sets owner_ and replica_list_ from the disk, and returns false if the directory is empty.
   bool load_owner();
+  void load_replica_list();
+  ReplicaList get_replica_list() const;
+  void write_replica_list(ReplicaList list);
+  void set_replica_state(ShardId shard, ReplicaList::State state);
+  // Removes the files of an obsolete store durably, and the marker of its checkpoint, which needs a sync.
+  void empty_store_directory(ShardId shard);
   void write_identity(const Path& directory);
   Waiver read_waiver() const;
   void check_subdirectories() const;
@@ -118,7 +139,7 @@ class DataDirectory {
   // Returns the shards that have no checkpoint, although they are known to have had one.
   std::vector<ShardId> find_missing_checkpoints() const;
   Path get_expectation_path(ShardId shard) const;
-  // Writes the identity, and creates the directories of the stores.
+  // Writes the identity and the list of replicas, and creates the directories of the stores.
   void complete_layout();
   Path get_discarded_store_directory(ShardId shard) const;
   [[noreturn]] void throw_refusal(std::string_view reason) const;
@@ -127,7 +148,8 @@ class DataDirectory {
   const Topology topology_;
   const std::function<bool(std::string_view)> has_started_;
   FileOwner owner_;
-  std::vector<ShardId> shards_;
+  mutable std::mutex replica_list_mutex_;
+  ReplicaList replica_list_;
   FileSystem& file_system_;
   std::unique_ptr<File> lock_file_;
   std::atomic<bool> has_record_ = false;

@@ -16,7 +16,11 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_
     if (log_scope > version->purged_scope) store.complete_purge(log_scope);
     needs_round |= scope > std::max(version->purged_scope, log_scope);
   });
+  deletion_time_ = log.has_deleted_epochs(stores.list_shards()) ? std::optional(deletion_time_.value_or(now))
+                                                                : std::nullopt;
+  needs_round |= deletion_time_ && now - *deletion_time_ >= kDeletionGracePeriodCount * grace_period_;
   if (!needs_round || round_) return;
+  deletion_time_.reset();
   log.start_purge();
   round_ = {std::move(scopes), now + grace_period_};
 }

@@ -1,5 +1,5 @@
 // Removes the old segments of a node's log when a store is being purged, since they have its deleted values
-// too.
+// too. It also removes those with epochs of a deleted replica, whose purges this node no longer sees.
 #pragma once
 
 #include <map>
@@ -28,7 +28,12 @@ class LogPurger {
     Clock::time_point removal_time;
   };
 
+  // Under load, the log recycles the segments of a deleted replica by itself within this many grace periods.
+  static constexpr int kDeletionGracePeriodCount = 20;
+
   const Clock::duration grace_period_;
+  // Since then, the log has had epochs of deleted replicas.
+  std::optional<Clock::time_point> deletion_time_;
   std::optional<Round> round_;
   // Those of the last complete round.
   Scopes purged_scopes_;

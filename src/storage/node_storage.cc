@@ -4,14 +4,14 @@
 
 #include <cstdlib>
 #include <numeric>
+#include <random>
 
 #include "storage/data_directory.h"
 #include "storage/io/checksum.h"
 #include "storage/log/log_scan.h"
 #include "storage/log/worker_log.h"
 #include "storage/log_purger.h"
-#include "storage/removal_detector.h"
-#include "storage/replica_exporter.h"
+#include "storage/replica_manager.h"
 #include "storage/scrubber.h"
 #include "storage/store_set.h"
 
@@ -29,7 +29,6 @@ class DiskNodeStorage final : public NodeStorage {
   explicit DiskNodeStorage(const StorageConfig& config)
       : config_(config),
         directory_(config.location, get_file_system(config.file_system), DataDirectory::IfMissing::kRefuse),
-        shard_workers_(config.location.topology->assign_workers(config.location.node, config.worker_count)),
         stop_signal_([this](const StorageError& error) { report_failure(error); }),
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes,
@@ -37,8 +36,7 @@ class DiskNodeStorage final : public NodeStorage {
                                        config.options.max_buffered_replica_count))),
         stores_(context_,
                 [this](ShardId shard, const StorageError& error) { handle_store_failure(shard, error); }),
-        record_pool_({.thread_name = "node-record"}, stop_signal_),
-        rebuild_pool_({.thread_name = "store-rebuild"}, stop_signal_) {
+        record_pool_({.thread_name = "node-record"}, stop_signal_) {
     directory_.check_contents();
     FileOwner& owner = context_.file_owner = directory_.get_owner();
     owner.start_id = generate_unique_id();
@@ -49,7 +47,7 @@ class DiskNodeStorage final : public NodeStorage {
     recover_replicas();
     directory_.mark_log_used();
     recovered_sequence_ = log_->get_synced_sequence();
-    start_removal_detector();
+    replicas_.finish_start();
     start_scrubber();
     timer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_timer(stop_token); });
   }
@@ -57,11 +55,10 @@ class DiskNodeStorage final : public NodeStorage {
   ~DiskNodeStorage() override {
     is_closing_ = true;
     timer_thread_ = {};
-    removal_detector_.reset();
     log_->stop_threads();
     record_pool_.stop_threads();
     stop_signal_.request_stop();
-    rebuild_pool_.stop_threads();
+    replicas_.stop_threads();
     scrubber_.reset();
     context_.stop_threads();
   }
@@ -79,27 +76,33 @@ class DiskNodeStorage final : public NodeStorage {
   std::vector<StoredReplica> take_replicas(uint16_t worker_index) override {
     std::vector<StoredReplica> replicas;
     for (const ShardId shard : directory_.get_shards()) {
-      if (shard_workers_[shard] == worker_index)
-        replicas.push_back(describe_replica(shard, log_->take_recovered_log(shard)));
+      if (replicas_.get_worker_index(shard) == worker_index)
+        replicas.push_back(replicas_.describe_replica(shard, log_->take_recovered_log(shard)));
     }
     return replicas;
   }
 
   void rebuild_store(ShardId shard, const StorageError& damage,
                      std::function<void(StoredReplica)> on_ready) override {
-    const uint64_t record_count = worker_logs_[shard_workers_[shard]].get_record_count(shard);
-    rebuild_pool_.post_task([this, shard, damage, record_count, on_ready = std::move(on_ready)] {
-      // From here on, a start would do the same.
-      directory_.report_damage(damage);
-      stores_.close_store(shard);
-      replica_exporter_.release_shard(shard);
-      const std::optional<VoteState> vote_state = discard_epochs(shard, record_count);
-      if (!vote_state) return stop_signal_.report_error(damage);
-      discard_store(shard, "it is damaged");
-      directory_.clear_reported_damage();
-      ++rebuild_count_;
-      on_ready(describe_replica(shard, {*vote_state}));
-    });
+    replicas_.rebuild_store(shard, damage, std::move(on_ready));
+  }
+  void create_replica(ShardId shard, std::function<void(StoredReplica)> on_ready) override {
+    replicas_.create_replica(shard, std::move(on_ready));
+  }
+  void delete_replica(ShardId shard) override { replicas_.delete_replica(shard); }
+  void finish_fork(ShardId child, std::function<void(StoredReplica)> on_ready) override {
+    replicas_.finish_fork(child, std::move(on_ready));
+  }
+  std::vector<ShardId> list_shards() const override { return directory_.get_shards(); }
+
+  std::map<ShardId, uint64_t> get_store_sizes() const override {
+    std::map<ShardId, uint64_t> store_sizes;
+    for (const ShardId shard : stores_.list_shards()) {
+      stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+        store_sizes[shard] = store.get_durable_version()->get_table_bytes();
+      });
+    }
+    return store_sizes;
   }
 
   void save_record(std::string record, std::function<void()> on_saved) override {
@@ -168,7 +171,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_scans_total", "Completed scans.", store.scan_count);
     add("store_snapshot_sent_bytes_total", "Snapshot bytes served.", store.snapshot_sent_bytes);
     add("store_snapshots_installed_total", "Installed snapshots.", store.snapshot_install_count);
-    add("store_rebuilds_total", "Damaged stores that were discarded without a restart.", rebuild_count_);
+    add("store_rebuilds_total", "Damaged stores that were discarded without a restart.",
+        replicas_.get_rebuild_count());
     add("store_table_bytes", "Size of the tables on disk.", store.table_bytes);
     add("store_write_buffer_bytes", "Memory of the write buffers.", scheduler_.get_memory_bytes());
     add("store_retained_version_bytes", "Memory kept only for reads at earlier clocks.",
@@ -188,34 +192,12 @@ class DiskNodeStorage final : public NodeStorage {
   }
 
  private:
-  StoredReplica describe_replica(ShardId shard, RecoveredLog log) const {
-    DiskShardStore& store = stores_.get_store(shard);
-    return {shard, &store, *store.get_durable_version()->checkpoint, std::move(log)};
-  }
-
   void handle_store_failure(ShardId shard, const StorageError& error) {
     if (!config_.on_damaged_store ||
         error.get_corrupt_path().parent_path() != directory_.get_store_directory(shard))
       return stop_signal_.report_error(error);
     spdlog::error("{}", error.what());
     config_.on_damaged_store(shard, error);
-  }
-
-  // Durably drops the epochs of `shard`, whose worker has appended `record_count` records, and raises its
-  // bound to their end. Returns none, and changes nothing, if that end is unknown.
-  std::optional<VoteState> discard_epochs(ShardId shard, uint64_t record_count) {
-    uint64_t& own_record_count = own_record_counts_[shard];
-    log_->wait_until_synced(shard, record_count + own_record_count);
-    const std::optional<VoteState> vote_state = log_->find_vote_state_after_discard(shard);
-    if (!vote_state) return std::nullopt;
-    LogBatch batch{
-        .records = {{.kind = LogRecordKind::kDiscardEpochs, .shard = shard},
-                    {.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = *vote_state}}};
-    for (const LogRecord& record : batch.records) batch.encoded_size += get_encoded_size(record);
-    own_record_count += batch.records.size();
-    log_->submit_batch(std::move(batch));
-    log_->wait_until_synced(shard, record_count + own_record_count);
-    return vote_state;
   }
 
   // It must precede the opening of the log, which changes the local witness.
@@ -243,8 +225,13 @@ class DiskNodeStorage final : public NodeStorage {
       remove_path(NodeLog::get_retired_path(log_directory));
       CatchUpFiles::remove_all_files(log_directory);
     }
+    if (is_log_full || is_full(directory_.get_path() / "data")) directory_.remove_obsolete_tables();
     std::map<ShardId, EpochIndex> checkpoint_indexes;
+    // No epoch of a deleted replica is needed.
+    for (ShardId shard = 0; shard < config_.location.topology->shards.size(); ++shard)
+      checkpoint_indexes[shard] = std::numeric_limits<EpochIndex>::max();
     for (const ShardId shard : directory_.get_shards()) {
+      checkpoint_indexes.erase(shard);
       const Path path = directory_.get_store_directory(shard);
       const bool needs_manifest = is_log_full || is_full(path);
       if (const std::optional<Manifest> manifest =
@@ -284,16 +271,18 @@ class DiskNodeStorage final : public NodeStorage {
     for (ShardId shard = 0; shard < config_.location.topology->shards.size(); ++shard) shard_logs[shard];
     for (const ShardId shard : directory_.get_shards()) {
       ShardLog& log = shard_logs[shard];
-      if (reported.shard == shard || !try_open_store(shard)) {
+      if (reported.shard == shard || !replicas_.try_open_store(shard)) {
         damage.shards.insert(shard);
         continue;
       }
       const std::shared_ptr<const Version> version = stores_.get_store(shard).get_durable_version();
       if (version->checkpoint->index > 0) directory_.expect_checkpoint(shard);
-      log = {.checkpoint_index = version->checkpoint->index, .snapshot_index = version->snapshot_index};
+      log = {.had_replica = true,
+             .checkpoint_index = version->checkpoint->index,
+             .snapshot_index = version->snapshot_index};
     }
     open_log(std::move(shard_logs), damage);
-    for (const ShardId shard : damage.shards) discard_store(shard, "it is damaged");
+    for (const ShardId shard : damage.shards) replicas_.discard_store(shard, "it is damaged");
     directory_.clear_reported_damage();
     discard_stores_without_space();
   }
@@ -311,59 +300,9 @@ class DiskNodeStorage final : public NodeStorage {
       if (reserved_bytes + store_bytes <= context_.file_system.get_available_bytes(path)) {
         reserved_bytes += store_bytes;
       } else {
-        discard_store(shard, "the disk has no space for a snapshot beside it");
+        replicas_.discard_store(shard, "the disk has no space for a snapshot beside it");
       }
     }
-  }
-
-  // The log must have recorded the loss, and have none of the replica's epochs.
-  void discard_store(ShardId shard, std::string_view reason) {
-    spdlog::error("shard {} has to recover: discarding the store in {}, because {}", shard,
-                  directory_.get_store_directory(shard).string(), reason);
-    stores_.close_store(shard);
-    directory_.discard_store(shard);
-    log_->set_checkpoint(shard, 0, 0);
-    open_store(shard);
-  }
-
-  void open_store(ShardId shard) {
-    stores_.open_store(shard, directory_.get_store_directory(shard), shard + 3 * config_.location.node,
-                       make_store_hooks(shard));
-  }
-
-  // Returns false if the store is damaged.
-  bool try_open_store(ShardId shard) {
-    try {
-      open_store(shard);
-      return true;
-    } catch (const StorageError& error) {
-      if (!error.is_corruption()) throw;
-      spdlog::error("{}", error.what());
-      return false;
-    }
-  }
-
-  StoreHooks make_store_hooks(ShardId shard) {
-    const uint16_t worker_index = shard_workers_[shard];
-    return {
-        .wake_worker = [this, worker_index] { wake_worker(worker_index); },
-        .is_log_backlogged = [this] { return log_->is_backlogged(); },
-        .make_log_barrier = [this, shard, worker_index,
-                             own_record_count = own_record_counts_[shard]]() -> std::function<void()> {
-          const uint64_t record_count = worker_logs_[worker_index].get_record_count(shard) + own_record_count;
-          return [this, shard, record_count] { log_->wait_until_synced(shard, record_count); };
-        },
-        .on_durable_version =
-            [this, shard, has_checkpoint = false,
-             has_discarded_store = directory_.has_discarded_store(shard)](const Version& version) mutable {
-              if (version.checkpoint->index > 0 && !std::exchange(has_checkpoint, true))
-                directory_.expect_checkpoint(shard);
-              log_->set_checkpoint(shard, version.checkpoint->index, version.snapshot_index);
-              // A rebuild from the leader's log needs no snapshot, whose arrival would have removed it.
-              if (std::exchange(has_discarded_store, false)) directory_.remove_discarded_store(shard);
-            },
-        .retain_epochs = [this, shard](EpochIndex first_index) { log_->retain_epochs(shard, first_index); },
-    };
   }
 
   void open_log(std::map<ShardId, ShardLog> shard_logs, const KnownDamage& known_damage) {
@@ -406,9 +345,7 @@ class DiskNodeStorage final : public NodeStorage {
   // Returns `count` sizes in descending order, padded with zeros.
   std::vector<uint64_t> list_largest_store_sizes(size_t count) const {
     std::vector<uint64_t> store_sizes;
-    stores_.visit_stores([&](DiskShardStore& store, const StoreContext& /*context*/) {
-      store_sizes.push_back(store.get_durable_version()->get_table_bytes());
-    });
+    for (const auto& [shard, byte_count] : get_store_sizes()) store_sizes.push_back(byte_count);
     std::ranges::sort(store_sizes, std::greater());
     store_sizes.resize(count);
     return store_sizes;
@@ -446,42 +383,24 @@ class DiskNodeStorage final : public NodeStorage {
     }
   }
 
-  void start_removal_detector() {
-    std::vector<RemovalDetector::WatchedDirectory> directories;
-    for (const Path& path : directory_.get_copy_directories()) {
-      directories.push_back({path, [this] { directory_.check_files_exist(); }});
+  void verify_stores(absl::FunctionRef<void(size_t)> on_read) const {
+    // A node that restarts more often than a pass takes still reaches all stores eventually.
+    std::vector<ShardId> shards = stores_.list_shards();
+    std::ranges::shuffle(shards, std::mt19937_64(generate_unique_id()));
+    for (const ShardId shard : shards) {
+      stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& context) {
+        store.verify_files([&](size_t byte_count) {
+          context.stop_signal.throw_if_stopped();
+          on_read(byte_count);
+        });
+      });
     }
-    directories.push_back({directory_.get_log_directory(), [this] { log_->check_segments_exist(); }});
-    for (const ShardId shard : directory_.get_shards()) {
-      directories.push_back(
-          {directory_.get_store_directory(shard), [this, shard] { check_store_files_exist(shard); }});
-    }
-    removal_detector_ = std::make_unique<RemovalDetector>(std::move(directories), stop_signal_);
-  }
-
-  void check_store_files_exist(ShardId shard) const {
-    stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
-      // A table's file stays as long as a Version refers to it.
-      const std::shared_ptr<const Version> version = store.get_durable_version();
-      if (version->checkpoint->index > 0)
-        check_path_exists(directory_.get_store_directory(shard) / "manifest");
-      version->visit_tables([](const auto& table) { check_path_exists(table->get_path()); });
-    });
   }
 
   void start_scrubber() {
     std::vector<Scrubber::Task> tasks = {[this](auto /*on_read*/) { directory_.verify_files(); },
-                                         [this](auto on_read) { log_->verify_segments(on_read); }};
-    for (const ShardId shard : directory_.get_shards()) {
-      tasks.emplace_back([this, shard](auto on_read) {
-        stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& context) {
-          store.verify_files([&](size_t byte_count) {
-            context.stop_signal.throw_if_stopped();
-            on_read(byte_count);
-          });
-        });
-      });
-    }
+                                         [this](auto on_read) { log_->verify_segments(on_read); },
+                                         [this](auto on_read) { verify_stores(on_read); }};
     scrubber_ = std::make_unique<Scrubber>(std::move(tasks), config_.options.scrub_interval,
                                            config_.options.scrub_bytes_per_second, stop_signal_);
   }
@@ -501,24 +420,20 @@ class DiskNodeStorage final : public NodeStorage {
   const StorageConfig config_;
   DataDirectory directory_;
   std::optional<std::string> record_;
-  const std::vector<uint16_t> shard_workers_;
   std::atomic<bool> is_closing_ = false;
   StopSignal stop_signal_;
   StoreContext context_;
   CheckpointScheduler& scheduler_ = context_.checkpoint_scheduler;
   StoreSet stores_;
-  // By shard: the log records that rebuilds have appended. After the start, only rebuild_pool_ uses it.
-  std::map<ShardId, uint64_t> own_record_counts_;
-  std::atomic<uint64_t> rebuild_count_ = 0;
   std::unique_ptr<NodeLog> log_;
   std::deque<WorkerLog> worker_logs_;
   LogSequence recovered_sequence_ = 0;
   SiteWaiver waiver_;
   ThreadPool record_pool_;
-  ThreadPool rebuild_pool_;
-  std::unique_ptr<RemovalDetector> removal_detector_;
   std::unique_ptr<Scrubber> scrubber_;
   ReplicaExporter replica_exporter_{context_, stores_, log_};
+  ReplicaManager replicas_{{config_, directory_, context_, stores_, log_, worker_logs_, replica_exporter_,
+                            [this](uint16_t index) { wake_worker(index); }}};
   std::jthread timer_thread_;
 };
 

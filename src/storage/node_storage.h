@@ -8,6 +8,7 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -70,6 +71,11 @@ struct StorageConfig {
   // Called, from any thread, when a file of one store is corrupt. That store then completes no more work, and
   // the host must call rebuild_store. If it is empty, on_failure is called instead. It must not block.
   std::function<void(ShardId shard, const StorageError& damage)> on_damaged_store;
+  // Called from a storage thread after a replica was created or deleted. It may be empty, and must not block.
+  std::function<void(size_t replica_count)> on_replica_count;
+  // Called from a storage thread when a ShardStore::fork_store has its tables. The worker of `child` must
+  // delete its replica if that is empty, and then call finish_fork. It must not block.
+  std::function<void(ShardId child)> on_fork;
 };
 
 // The recovered state of one replica.
@@ -112,7 +118,8 @@ class NodeStorage {
   virtual LogSequence get_recovered_sequence() const = 0;
   virtual const IncarnationList& get_incarnations() const = 0;
   virtual const SiteWaiver& get_waiver() const = 0;
-  // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker.
+  // Returns the replicas that `worker_index` owns, in shard order. Call it once per worker, before that
+  // worker creates or deletes one.
   virtual std::vector<StoredReplica> take_replicas(uint16_t worker_index) = 0;
   virtual Log& get_log(uint16_t worker_index) = 0;
   // Discards the store and the epochs of `shard` as a start would, and passes the empty replica to `on_ready`
@@ -120,6 +127,16 @@ class NodeStorage {
   // the store. If the replica cannot continue in this incarnation, `damage` goes to on_failure.
   virtual void rebuild_store(ShardId shard, const StorageError& damage,
                              std::function<void(StoredReplica)> on_ready) = 0;
+  // See WorkerHost for these two, which the shard's worker calls. The first passes a new replica to
+  // `on_ready` from a storage thread, without its vote state.
+  virtual void create_replica(ShardId shard, std::function<void(StoredReplica)> on_ready) = 0;
+  virtual void delete_replica(ShardId shard) = 0;
+  // Follows StorageConfig::on_fork. It is like create_replica, but the replica has the fork's checkpoint.
+  virtual void finish_fork(ShardId child, std::function<void(StoredReplica)> on_ready) = 0;
+  // Returns those of which the node has a replica now, in ascending order.
+  virtual std::vector<ShardId> list_shards() const = 0;
+  // Returns the size of the tables of each open store.
+  virtual std::map<ShardId, uint64_t> get_store_sizes() const = 0;
 
   // Starts to replace the node record atomically and durably, then calls `on_saved` from a storage thread.
   virtual void save_record(std::string record, std::function<void()> on_saved) = 0;

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <mutex>
 #include <thread>
-#include <vector>
 
 #include "storage/io/file_system.h"
 #include "storage/io/storage_error.h"
@@ -15,26 +16,27 @@ namespace tideline {
 // It polls one timestamp per directory, and looks for the files only if that has changed.
 class RemovalDetector {
  public:
-  struct WatchedDirectory {
-    Path path;
-    // Throws StorageError if a needed file of the directory is missing.
-    std::function<void()> check_files;
-  };
+  explicit RemovalDetector(StopSignal& stop_signal);
 
-  // Throws StorageError if a directory is missing.
-  RemovalDetector(std::vector<WatchedDirectory> directories, StopSignal& stop_signal);
+  // `check_files` throws StorageError if a needed file of `directory` is missing. So does this method if the
+  // directory is.
+  void watch_directory(const Path& directory, std::function<void()> check_files);
+  // Waits for a running check.
+  void forget_directory(const Path& directory);
 
  private:
   struct DirectoryState {
-    WatchedDirectory directory;
+    std::function<void()> check_files;
     FileId id;
     int64_t modification_time = 0;
     bool was_modified = true;
   };
 
-  static void check_directory(DirectoryState& state);
+  // Returns the number of directories.
+  size_t check_directories();
 
-  std::vector<DirectoryState> states_;
+  std::mutex mutex_;
+  std::map<Path, DirectoryState> states_;
   std::jthread thread_;
 };
 

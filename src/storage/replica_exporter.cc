@@ -23,8 +23,8 @@ std::future<LogRead> ReplicaExporter::start_log_read(ShardId shard, EpochIndex f
 }
 
 absl::StatusOr<std::string> ReplicaExporter::open_checkpoint(ShardId shard, EpochIndex min_index) {
-  absl::StatusOr<std::string> manifest =
-      absl::UnavailableError(fmt::format("the store of shard {} is being rebuilt", shard));
+  absl::StatusOr<std::string> manifest = absl::UnavailableError(
+      fmt::format("the store of shard {} is being rebuilt or has been deleted", shard));
   stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
     manifest = pin_checkpoint(shard, store, min_index);
   });

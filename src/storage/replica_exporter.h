@@ -19,8 +19,7 @@ class StoreSet;
 class Table;
 struct StoreContext;
 
-// Thread-safe. Each `shard` must have a replica on the node. Workers must not call it, since it uses the
-// disk.
+// Thread-safe. Workers must not call it, since it uses the disk.
 class ReplicaExporter {
  public:
   ReplicaExporter(StoreContext& context, const StoreSet& stores, const std::unique_ptr<NodeLog>& log)

@@ -170,6 +170,13 @@ absl::Status TestNode::wait_for_failure() {
   return failure;
 }
 
+bool TestNode::has_failure() {
+  const std::lock_guard lock(mutex_);
+  return !failure_.ok();
+}
+
+bool TestNode::take_failure() { return has_failure() && !wait_for_failure().ok(); }
+
 double TestNode::get_statistic(std::string_view name) const {
   for (const StorageStatistic& statistic : storage->get_statistics()) {
     if (statistic.name == name) return statistic.value;

@@ -29,11 +29,15 @@ class FaultyFileSystem final : public FileSystem {
   ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset) override;
   int sync_file(const Path& path, int descriptor, bool is_directory) override;
   uint64_t get_available_bytes(const Path& path) override;
+  bool link_file(const Path& source, const Path& destination) override {
+    return can_link && FileSystem::link_file(source, destination);
+  }
   bool is_mount_point(const Path& path) override { return path == mount_point; }
 
   std::atomic<uint64_t> available_bytes = uint64_t{1} << 40;
   // If true, get_available_bytes subtracts the files in the directory that it is asked about.
   std::atomic<bool> subtracts_files = false;
+  std::atomic<bool> can_link = true;
   Path mount_point;
 
  private:
@@ -77,6 +81,9 @@ class TestNode {
   void crash();
   // Returns the status that the storage reports to on_failure.
   absl::Status wait_for_failure();
+  bool has_failure();
+  // Returns has_failure, and forgets the failure.
+  bool take_failure();
   double get_statistic(std::string_view name) const;
   // True if the replica of shard 0 has lost data, and has to recover.
   bool is_rebuilt() const;

@@ -100,7 +100,7 @@ void OfflineStore::flush_buffer(const WriteBuffer& buffer) {
   if (!std::exchange(has_new_checkpoint_, false) && buffer.get_row_count() == 0) return;
   for (check_compactions(); versions_->get_version()->is_backlogged; check_compactions())
     std::this_thread::sleep_for(kBacklogPollInterval);
-  versions_->flush_buffer(buffer, checkpoint_, horizons_, [] {});
+  versions_->flush_buffer(buffer, checkpoint_, horizons_, versions_->get_version()->ownership, [] {});
 }
 
 void OfflineStore::visit_rows(absl::FunctionRef<void(Tree, std::string_view, std::string_view)> visit) {

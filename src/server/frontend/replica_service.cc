@@ -30,8 +30,7 @@ class ReplicaService final : public v1::Replica::Service {
       : runtime_(runtime),
         authorizer_(authorizer),
         feed_directory_(feed_directory),
-        budget_bytes_(runtime.get_node_config().resources.memory_budget_bytes),
-        replica_count_(runtime.get_topology().count_replicas(runtime.get_options().node)) {}
+        budget_bytes_(runtime.get_node_config().resources.memory_budget_bytes) {}
 
   grpc::Status ReadEpochs(grpc::ServerContext* context, const v1::ReadEpochsRequest* request,
                           v1::ReadEpochsResponse* response) override {
@@ -105,14 +104,17 @@ class ReplicaService final : public v1::Replica::Service {
   }
 
   grpc::Status check_replica_name(const v1::ReplicaName& replica) const {
-    const Topology& topology = runtime_.get_topology();
     const std::string& cluster_id = runtime_.get_config().cluster_id;
-    if (replica.cluster_id() == cluster_id && replica.shard() < topology.shards.size() &&
-        topology.find_replica_index(static_cast<ShardId>(replica.shard()), runtime_.get_options().node) >=
-            0) {
+    if (replica.cluster_id() == cluster_id && replica.shard() < kMaxShardCount &&
+        std::ranges::binary_search(runtime_.get_storage().list_shards(),
+                                   static_cast<ShardId>(replica.shard())))
       return grpc::Status::OK;
-    }
-    return {grpc::StatusCode::INVALID_ARGUMENT,
+    // The caller's topology may be older or newer than this node's replicas.
+    const bool may_have_moved =
+        replica.cluster_id() == cluster_id &&
+        replica.shard() < runtime_.get_current_topology()->shards.size() &&
+        runtime_.get_current_topology()->shards[replica.shard()].placement_version > 0;
+    return {may_have_moved ? grpc::StatusCode::UNAVAILABLE : grpc::StatusCode::INVALID_ARGUMENT,
             fmt::format("node {} of cluster {} has no replica of shard {} of cluster {:.64}",
                         runtime_.get_node_config().name, cluster_id, replica.shard(), replica.cluster_id())};
   }
@@ -128,7 +130,8 @@ class ReplicaService final : public v1::Replica::Service {
   }
 
   std::future<EpochExport> start_query(ShardId shard, std::optional<EpochIdentity> after, size_t max_bytes) {
-    const EpochExportRequest request{after, max_bytes, budget_bytes_ / kCacheBudgetDivisor / replica_count_};
+    const size_t replica_count = std::max<size_t>(runtime_.get_storage().list_shards().size(), 1);
+    const EpochExportRequest request{after, max_bytes, budget_bytes_ / kCacheBudgetDivisor / replica_count};
     auto promise = std::make_shared<std::promise<EpochExport>>();
     std::future<EpochExport> future = promise->get_future();
     runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([=](Worker& worker) {
@@ -216,7 +219,6 @@ class ReplicaService final : public v1::Replica::Service {
   Authorizer& authorizer_;
   FeedDirectory& feed_directory_;
   const size_t budget_bytes_;
-  const size_t replica_count_;
   std::atomic<size_t> call_count_ = 0;
   std::mutex log_read_mutex_;
 };

@@ -36,13 +36,12 @@ class RetentionService final : public v1::Retention::Service {
   grpc::Status GetRetention(grpc::ServerContext* context, const v1::GetRetentionRequest* request,
                             v1::NodeRetention* response) override {
     if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
-    const Topology& topology = runtime_.get_topology();
-    response->set_shard_count(static_cast<uint32_t>(topology.shards.size()));
+    const size_t shard_count = runtime_.get_current_topology()->shards.size();
+    response->set_shard_count(static_cast<uint32_t>(shard_count));
     // None for a replica whose store is being rebuilt.
     using Description = std::optional<v1::NodeRetention::Replica>;
     std::vector<std::future<Description>> replicas;
-    for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-      if (topology.find_replica_index(shard, runtime_.get_options().node) < 0) continue;
+    for (const ShardId shard : runtime_.get_storage().list_shards()) {
       const auto promise = std::make_shared<std::promise<Description>>();
       replicas.push_back(promise->get_future());
       runtime_.get_worker(runtime_.get_worker_index(shard)).post_task([promise, shard](Worker& worker) {

@@ -4,12 +4,19 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace tideline {
 
 namespace fs = std::filesystem;
 
-DataVolumes::DataVolumes(const fs::path& data_directory) {
+DataVolumes::DataVolumes(fs::path data_directory) : data_directory_(std::move(data_directory)) {
+  list_volumes();
+}
+
+void DataVolumes::list_volumes() {
+  const std::vector<Volume> previous_volumes = std::exchange(volumes_, {});
+  store_devices_.clear();
   std::set<dev_t> devices;
   const auto add_directory = [&](const fs::path& directory, bool has_data) {
     struct stat status {};
@@ -18,15 +25,24 @@ DataVolumes::DataVolumes(const fs::path& data_directory) {
     if (has_data && directory.filename() != "log") store_devices_.insert(status.st_dev);
   };
   std::error_code error;
-  for (fs::directory_iterator entry(data_directory / "data", error); entry != end(entry);
+  for (fs::directory_iterator entry(data_directory_ / "data", error); entry != end(entry);
        entry.increment(error)) {
     if (entry->path().filename() != "lost+found") add_directory(entry->path(), /*has_data=*/true);
   }
-  add_directory(data_directory / "data", /*has_data=*/false);
-  add_directory(data_directory, /*has_data=*/false);
+  // The first replica of a node that has none will be there.
+  add_directory(data_directory_ / "data", /*has_data=*/store_devices_.empty());
+  add_directory(data_directory_, /*has_data=*/false);
+  for (Volume& volume : volumes_) {
+    const auto previous = std::ranges::find(previous_volumes, volume.device, &Volume::device);
+    if (previous != previous_volumes.end()) volume.report.space = previous->report.space;
+  }
 }
 
 VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
+  std::error_code time_error;
+  const fs::file_time_type time = fs::last_write_time(data_directory_ / "data", time_error);
+  const bool is_modified = std::exchange(modification_time_, time) != time;
+  if (std::exchange(was_modified_, is_modified) || is_modified) list_volumes();
   for (auto& [report, has_data, device] : volumes_) {
     std::error_code error;
     const fs::space_info info = fs::space(report.directory, error);

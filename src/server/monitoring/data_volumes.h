@@ -22,7 +22,7 @@ struct VolumeReport {
 class DataVolumes {
  public:
   // The node's storage has created its directories.
-  explicit DataVolumes(const std::filesystem::path& data_directory);
+  explicit DataVolumes(std::filesystem::path data_directory);
 
   // Measures all volumes, and returns the one that is shortest of space. Each volume with data must have room
   // for all of `working_bytes`.
@@ -39,6 +39,14 @@ class DataVolumes {
     uint64_t device = 0;
   };
 
+  // Keeps the last DiskSpace of each volume.
+  void list_volumes();
+
+  const std::filesystem::path data_directory_;
+  // That of data/ at the last list_volumes. It changes when a replica is created or deleted.
+  std::filesystem::file_time_type modification_time_;
+  // Timestamps are coarse, so each change causes a second list_volumes.
+  bool was_modified_ = true;
   std::vector<Volume> volumes_;
   std::set<uint64_t> store_devices_;
 };

@@ -146,6 +146,8 @@ absl::Status NodeRuntime::start_node() {
       .local_witness_name = config_.get_local_witness_name(options_.node),
       .on_damaged_store = [this](ShardId shard,
                                  const StorageError& damage) { rebuild_replica(shard, damage); },
+      .on_replica_count = [this](size_t replica_count) { update_replica_shares(replica_count); },
+      .on_fork = [this](ShardId child) { finish_fork(child); },
   };
   if (absl::Status status = migrate_data_directory(storage_config); !status.ok()) return status;
   auto storage = NodeStorage::open_storage(storage_config);
@@ -208,15 +210,34 @@ void NodeRuntime::wake_frontends() {
 
 void NodeRuntime::rebuild_replica(ShardId shard, const StorageError& damage) {
   WorkerDriver& driver = *workers_[shard_workers_[shard]];
-  const auto add_replica = [&driver](const StoredReplica& replica) {
-    driver.post_task([replica](Worker& worker) {
-      worker.add_replica({replica.shard, replica.store, replica.checkpoint, replica.log});
-    });
-  };
-  driver.post_task([this, shard, damage, add_replica](Worker& worker) {
-    worker.remove_replica(shard);
-    storage_->rebuild_store(shard, damage, add_replica);
+  driver.post_task([this, shard, damage, &driver](Worker& worker) {
+    // The worker may have deleted the replica since.
+    if (!worker.remove_replica(shard)) return;
+    storage_->rebuild_store(shard, damage,
+                            [&driver](StoredReplica replica) { driver.post_replica(std::move(replica)); });
   });
+}
+
+void NodeRuntime::finish_fork(ShardId child) {
+  WorkerDriver& driver = *workers_[shard_workers_[child]];
+  driver.post_task([this, child, &driver](Worker& worker) {
+    worker.delete_empty_replica(child);
+    storage_->finish_fork(child,
+                          [&driver](StoredReplica replica) { driver.post_replica(std::move(replica)); });
+  });
+}
+
+ProtocolOptions NodeRuntime::make_protocol_options(size_t replica_count) const {
+  return MemoryPlan(get_node_config().resources.memory_budget_bytes)
+      .limit_options(config_.protocol, replica_count, workers_.size());
+}
+
+void NodeRuntime::update_replica_shares(size_t replica_count) {
+  for (const auto& driver : workers_) {
+    driver->post_task([options = make_protocol_options(replica_count)](Worker& worker) {
+      worker.set_replica_shares(options);
+    });
+  }
 }
 
 // The exchange must know a new node before a worker sends to it.
@@ -249,10 +270,7 @@ void NodeRuntime::save_start_count() {
 }
 
 void NodeRuntime::start_workers() {
-  const size_t replica_count = topology_.count_replicas(options_.node);
-  const ProtocolOptions protocol_options =
-      MemoryPlan(get_node_config().resources.memory_budget_bytes)
-          .limit_options(config_.protocol, replica_count, workers_.size());
+  const ProtocolOptions protocol_options = make_protocol_options(storage_->list_shards().size());
   const auto memory = std::make_shared<NodeMemory>(protocol_options.memory_limits);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const WorkerConfig worker_config{.topology = &topology_,

@@ -86,6 +86,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   }
   void receive_topology(std::string_view bytes) override { topology_cache_.offer_topology(bytes); }
   void rebuild_replica(ShardId shard, const StorageError& damage);
+  void finish_fork(ShardId child);
+  ProtocolOptions make_protocol_options(size_t replica_count) const;
+  void update_replica_shares(size_t replica_count);
   void apply_topology(const std::shared_ptr<const Topology>& topology);
   void start_workers() override;
   // Counts this start in the node record.

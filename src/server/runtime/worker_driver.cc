@@ -49,11 +49,14 @@ void prefetch_packets(std::span<const SharedPacketBatch> batches) {
   }
 }
 
+ReplicaDisk make_disk(StoredReplica replica) {
+  return {replica.shard, replica.store, std::move(replica.checkpoint), std::move(replica.log)};
+}
+
 std::vector<ReplicaDisk> take_disks(NodeStorage& storage, uint16_t worker_index) {
   std::vector<ReplicaDisk> disks;
-  for (StoredReplica& replica : storage.take_replicas(worker_index)) {
-    disks.push_back({replica.shard, replica.store, std::move(replica.checkpoint), std::move(replica.log)});
-  }
+  for (StoredReplica& replica : storage.take_replicas(worker_index))
+    disks.push_back(make_disk(std::move(replica)));
   return disks;
 }
 
@@ -98,6 +101,10 @@ void WorkerDriver::post_sends(SendBatch batch) {
 
 void WorkerDriver::post_task(Task task) {
   post_input([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
+}
+
+void WorkerDriver::post_replica(StoredReplica replica) {
+  post_task([disk = make_disk(std::move(replica))](Worker& worker) { worker.add_replica(disk); });
 }
 
 Time WorkerDriver::run_iteration() {
@@ -202,6 +209,10 @@ void WorkerDriver::report_event(ShardId shard, Term term, std::string_view event
 void WorkerDriver::save_cluster_version(ClusterVersion version) {
   if (const absl::Status status = sink_.save_cluster_version(version); !status.ok())
     stop_node("cannot save the cluster version: " + std::string(status.message()));
+}
+
+void WorkerDriver::create_replica(ShardId shard) {
+  storage_->create_replica(shard, [this](StoredReplica replica) { post_replica(std::move(replica)); });
 }
 
 void WorkerDriver::stop_node(std::string_view reason) {

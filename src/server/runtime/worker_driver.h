@@ -52,6 +52,8 @@ class WorkerDriver final : private WorkerHost {
   void post_packets(SharedPacketBatch batch);
   void post_sends(SendBatch batch);
   void post_task(Task task);
+  // Posts Worker::add_replica.
+  void post_replica(StoredReplica replica);
 
  private:
   struct Inputs {
@@ -73,6 +75,8 @@ class WorkerDriver final : private WorkerHost {
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
   void save_cluster_version(ClusterVersion version) override;
+  void create_replica(ShardId shard) override;
+  void delete_replica(ShardId shard) override { storage_->delete_replica(shard); }
   void stop_node(std::string_view reason) override;
 
   WorkerOutputSink& sink_;

@@ -10,6 +10,15 @@ constexpr size_t kMaxBufferBytes = size_t{128} << 20;
 
 }  // namespace
 
+void CheckpointScheduler::set_budget(size_t budget_bytes) {
+  const std::lock_guard lock(mutex_);
+  const bool was_backlogged = is_backlogged();
+  budget_bytes_ = budget_bytes;
+  while (request_largest_buffer()) continue;
+  if (!was_backlogged) return;
+  for (const Member& member : members_) member.wake_worker();
+}
+
 void CheckpointScheduler::add_memory(size_t bytes, Member* member) {
   const std::lock_guard lock(mutex_);
   memory_bytes_ += bytes;

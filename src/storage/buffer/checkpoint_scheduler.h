@@ -22,6 +22,7 @@ class CheckpointScheduler {
 
   explicit CheckpointScheduler(size_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
+  void set_budget(size_t budget_bytes);
   // The result lives as long as the scheduler.
   Member& add_member(std::function<void()> wake_worker) {
     const std::lock_guard lock(mutex_);
@@ -46,7 +47,7 @@ class CheckpointScheduler {
   // Needs mutex_. Returns false if no further checkpoint is needed.
   bool request_largest_buffer();
 
-  const size_t budget_bytes_;
+  std::atomic<size_t> budget_bytes_;
   std::atomic<size_t> memory_bytes_ = 0;
   std::mutex mutex_;
   std::deque<Member> members_;

@@ -61,6 +61,10 @@ int FileSystem::sync_file(const Path& /*path*/, int descriptor, bool is_director
   return is_directory ? fsync(descriptor) : fdatasync(descriptor);
 }
 
+bool FileSystem::link_file(const Path& source, const Path& destination) {
+  return link(source.c_str(), destination.c_str()) == 0;
+}
+
 uint64_t FileSystem::get_available_bytes(const Path& path) {
   struct statvfs status {};
   check_result(statvfs(path.c_str(), &status), "stat the file system of", path);

@@ -30,6 +30,8 @@ class FileSystem {
   // These follow pwrite and fdatasync: a failure returns -1 and sets errno.
   virtual ssize_t write_bytes(const Path& path, int descriptor, std::string_view bytes, uint64_t offset);
   virtual int sync_file(const Path& path, int descriptor, bool is_directory);
+  // Adds the hard link `destination`. Returns false if that fails, as it does between two volumes.
+  virtual bool link_file(const Path& source, const Path& destination);
   // The free space of the volume of `path`. Throws StorageError.
   virtual uint64_t get_available_bytes(const Path& path);
   // False also if `path` does not exist.

@@ -66,10 +66,9 @@ class StopSignal {
   }
   // Once this is false after a stop, no task runs again.
   bool has_running_tasks() const { return running_task_count_ > 0; }
-
- private:
   bool is_stopped() const { return is_stopped_ || (parent_ != nullptr && parent_->is_stopped_); }
 
+ private:
   std::function<void(const StorageError&)> on_failure_;
   const StopSignal* parent_;
   std::atomic<bool> is_stopped_ = false;

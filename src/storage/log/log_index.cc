@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/limits.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 
@@ -30,21 +31,22 @@ void LogIndex::add_frame(const Path& directory, const Frame& frame,
     std::string_view bytes = decoder.get_remainder();
     const size_t offset = frame.header.offset + sizeof(FrameHeader) + frame.body.size() - bytes.size();
     LogRecord record;
-    const auto shard = decoder.read(record) ? shards.find(record.shard) : shards.end();
-    if (shard == shards.end()) {
+    if (!decoder.read(record) || record.shard >= kMaxShardCount) {
       throw_corruption(get_segment_path(directory, segment.number), "invalid record at offset {1} of {0}",
                        offset);
     }
     bytes.remove_suffix(decoder.get_remainder().size());
+    ShardLog& log = shards[record.shard];
     if (record.has_vote_state()) {
-      shard->second.vote_state = record.vote_state;
+      log.vote_state = record.vote_state;
     } else if (record.kind == LogRecordKind::kDiscardEpochs) {
-      EpochRange epochs = std::exchange<EpochRange>(shard->second, {});
-      if (!epochs.locations.empty()) shard->second.discarded_epochs = std::move(epochs);
-      shard->second.last_term = 0;
+      EpochRange epochs = std::exchange<EpochRange>(log, {});
+      if (!epochs.locations.empty()) log.discarded_epochs = std::move(epochs);
+      log.last_term = 0;
+      log.paced_index = 0;
     } else {
-      shard->second.last_term = record.term;
-      add_epoch(shard->second, record.index,
+      log.last_term = record.term;
+      add_epoch(log, record.index,
                 {static_cast<uint32_t>(segment.number), static_cast<uint32_t>(offset),
                  static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)});
     }

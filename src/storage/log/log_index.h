@@ -42,6 +42,8 @@ struct ShardLog : EpochRange {
   }
 
   VoteState vote_state;
+  // The node had a replica at the start. Recovery discards the epochs of the other shards.
+  bool had_replica = false;
   // That of epoch last_index, or 0 if it is unknown.
   Term last_term = 0;
   // The epochs that a kDiscardEpochs has removed, until another is appended. Another replica may lack them.
@@ -66,7 +68,7 @@ struct Segment {
 };
 
 struct LogIndex {
-  // Has an entry for every replica of the node.
+  // Has an entry for every shard of the topology at the start, and for each that a record has named.
   std::map<ShardId, ShardLog> shards;
   // Consecutive, oldest first.
   std::deque<Segment> segments;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "model/limits.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 
@@ -112,13 +113,13 @@ class LogRecovery {
     logs_.clear();
     index_.segments.clear();
     for (const ShardSummary& summary : header.shards) {
-      const auto shard = index_.shards.find(summary.shard);
-      if (shard == index_.shards.end())
+      if (summary.shard >= kMaxShardCount)
         throw_corruption(get_segment_path(directory_, header.number), "{} has the unknown shard {}",
                          summary.shard);
-      shard->second.vote_state = summary.vote_state;
-      shard->second.last_index = summary.last_index;
-      shard->second.last_term = summary.last_term;
+      ShardLog& log = index_.shards[summary.shard];
+      log.vote_state = summary.vote_state;
+      log.last_index = summary.last_index;
+      log.last_term = summary.last_term;
     }
     for (auto& [shard, log] : index_.shards) {
       log.locations.clear();
@@ -160,6 +161,11 @@ class LogRecovery {
 
   static bool has_gap(const ShardLog& log) { return log.get_first_index() > log.checkpoint_index + 1; }
 
+  // The list of replicas lacks a shard with epochs only if it is older than the log, or was lost.
+  bool has_lost_store(ShardId shard, const ShardLog& log) const {
+    return known_damage_.shards.contains(shard) || (!log.had_replica && log.last_index > 0);
+  }
+
   void choose_incarnation(StartEvidence evidence) {
     evidence.is_log_damaged = is_tail_lost_ || (known_damage_.is_record_lost && evidence.log_sequence > 0);
     data_loss_ = evidence.get_data_loss();
@@ -173,8 +179,7 @@ class LogRecovery {
     }
     // An incarnation must not continue if even one replica has no bound for what it has lost.
     for (const auto& [shard, log] : index_.shards)
-      evidence.is_log_damaged |=
-          (known_damage_.shards.contains(shard) || has_gap(log)) && !log.is_end_known();
+      evidence.is_log_damaged |= (has_lost_store(shard, log) || has_gap(log)) && !log.is_end_known();
     index_.incarnations.record_start(evidence, generate_unique_id());
   }
 
@@ -196,7 +201,7 @@ class LogRecovery {
   std::string encode_damage_records() const {
     std::string records;
     for (const auto& [shard, log] : index_.shards) {
-      const bool is_store_lost = known_damage_.shards.contains(shard);
+      const bool is_store_lost = has_lost_store(shard, log);
       if (has_gap(log) && !is_store_lost) {
         spdlog::error(
             "shard {} has to recover: its checkpoint is at epoch {}, but its log starts at epoch {}", shard,

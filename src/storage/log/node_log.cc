@@ -71,6 +71,19 @@ void NodeLog::stop_threads() {
   retirement_pool_.stop_threads();
 }
 
+VoteState NodeLog::get_recovered_vote_state(ShardId shard) const {
+  const auto entry = recovered_logs_.find(shard);
+  return entry == recovered_logs_.end() ? VoteState() : entry->second.vote_state;
+}
+
+bool NodeLog::has_deleted_epochs(const std::vector<ShardId>& replica_shards) const {
+  const std::lock_guard lock(index_mutex_);
+  return std::ranges::any_of(index_.shards, [&](const auto& entry) {
+    return !entry.second.discarded_epochs.locations.empty() &&
+           !std::ranges::binary_search(replica_shards, entry.first);
+  });
+}
+
 bool NodeLog::has_lost_all_epochs(ShardId shard) const {
   const std::lock_guard lock(index_mutex_);
   const ShardLog& log = index_.shards.at(shard);
@@ -203,10 +216,13 @@ void NodeLog::roll_segment() {
   local_witness_.record_sync(writer_.get_salt(), get_synced_sequence());
   lock.lock();
   index_.add_segment(header.number, writer_.get_salt(), end_offset);
+  std::vector<ShardId> shards;
+  for (const auto& [shard, log] : index_.shards) {
+    if (log.last_index > 0) shards.push_back(shard);
+  }
   lock.unlock();
-  // The set of shards is constant.
   const bool needs_oldest_segment = config_.is_volume_nearly_full();
-  for (const auto& [shard, log] : index_.shards) release_old_epochs(shard, needs_oldest_segment);
+  for (const ShardId shard : shards) release_old_epochs(shard, needs_oldest_segment);
   start_retirement();
 }
 
@@ -384,7 +400,7 @@ std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_i
   std::vector<std::pair<uint64_t, EpochLocation>> locations;
   {
     const std::lock_guard lock(index_mutex_);
-    const ShardLog& log = index_.shards.at(shard);
+    const ShardLog& log = index_.shards[shard];
     if (first_index <= log.snapshot_index) return {};
     size_t total_size = 0;
     const EpochRange& epochs = log.last_index == 0 ? log.discarded_epochs : log;
@@ -421,7 +437,15 @@ std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_i
 
 void NodeLog::wait_until_synced(ShardId shard, uint64_t record_count) {
   std::unique_lock lock(index_mutex_);
-  while (index_.shards.at(shard).synced_record_count < record_count) {
+  while (index_.shards[shard].synced_record_count < record_count) {
+    stop_signal_.throw_if_stopped();
+    has_synced_.wait_for(lock, kStopPollInterval);
+  }
+}
+
+void NodeLog::wait_for_sequence(LogSequence sequence) {
+  std::unique_lock lock(index_mutex_);
+  while (index_.sequence < sequence) {
     stop_signal_.throw_if_stopped();
     has_synced_.wait_for(lock, kStopPollInterval);
   }
@@ -430,8 +454,8 @@ void NodeLog::wait_until_synced(ShardId shard, uint64_t record_count) {
 void NodeLog::set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index) {
   {
     const std::lock_guard lock(index_mutex_);
-    index_.shards.at(shard).checkpoint_index = checkpoint_index;
-    index_.shards.at(shard).snapshot_index = snapshot_index;
+    index_.shards[shard].checkpoint_index = checkpoint_index;
+    index_.shards[shard].snapshot_index = snapshot_index;
   }
   if (checkpoint_index == 0) catch_up_log_->discard_shard(shard);
   start_retirement();

@@ -74,10 +74,12 @@ class NodeLog {
 
   RecoveredLog take_recovered_log(ShardId shard) { return std::move(recovered_logs_.at(shard)); }
   // These two are constant.
-  VoteState get_recovered_vote_state(ShardId shard) const { return recovered_logs_.at(shard).vote_state; }
+  VoteState get_recovered_vote_state(ShardId shard) const;
   const IncarnationList& get_incarnations() const { return index_.incarnations; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
+  // True if a segment still has discarded epochs of a shard that is not in the sorted `replica_shards`.
+  bool has_deleted_epochs(const std::vector<ShardId>& replica_shards) const;
   // Returns the vote state with which the shard's replica may discard its synced epochs, or none if only a
   // new incarnation can.
   std::optional<VoteState> find_vote_state_after_discard(ShardId shard) const;
@@ -97,6 +99,7 @@ class NodeLog {
 
   // Blocks until `record_count` records of `shard`, appended since the log was opened, are synced.
   void wait_until_synced(ShardId shard, uint64_t record_count);
+  void wait_for_sequence(LogSequence sequence);
   // Reports a durable checkpoint, behind which the log may be truncated. Index 0 means that the store
   // is gone, and then the call uses the disk.
   void set_checkpoint(ShardId shard, EpochIndex checkpoint_index, EpochIndex snapshot_index);

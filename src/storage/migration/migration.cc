@@ -155,7 +155,7 @@ class Migration {
 
   // Calls `task` for each replica, on up to `thread_count` threads, and rethrows the first error.
   void run_for_shards(size_t thread_count, absl::FunctionRef<void(ShardId)> task) {
-    const std::vector<ShardId>& shards = directory_.get_shards();
+    const std::vector<ShardId> shards = directory_.get_shards();
     std::atomic<size_t> next_index = 0;
     std::vector<std::jthread> threads;
     while (threads.size() < std::min(thread_count, shards.size())) {

@@ -58,6 +58,7 @@ DiskShardStore::DiskShardStore(StoreContext& context, const Path& directory, siz
 void DiskShardStore::adopt_checkpoint_horizons() {
   horizons_ = checkpoint_horizons_ = view_->version->horizons;
   versioned_reader_.add_horizons(horizons_);
+  ownership_ = view_->version->ownership;
 }
 
 void DiskShardStore::set_horizons(const Horizons& horizons) {
@@ -68,6 +69,25 @@ void DiskShardStore::set_horizons(const Horizons& horizons) {
   if (!horizons.history.empty()) open_buffer_->raise_max_clock(horizons.clock);
   is_garbage_checkpoint_due_ |=
       ++horizon_change_count_ > kMaxHorizonChangeCount || horizons.is_far_ahead_of(*checkpoint_horizons_);
+}
+
+void DiskShardStore::set_owned_partitions(const PartitionSet& partitions, uint64_t clock) {
+  if (partitions == ownership_->partitions) return;
+  ownership_ = std::make_shared<const Ownership>(partitions);
+  // The tables of the next checkpoint may lack rows that are visible at earlier clocks.
+  open_buffer_->raise_max_clock(clock);
+  is_garbage_checkpoint_due_ = true;
+}
+
+void DiskShardStore::fork_store(ShardId child, const Checkpoint& checkpoint, const PartitionSet& partitions) {
+  const auto fork =
+      std::make_shared<StoreFork>(StoreFork{child, checkpoint, partitions, {}, &context_.stop_signal});
+  fork_ = fork;
+  // When this task runs, the last started checkpoint is durable, and no later one.
+  commit_queue_.post_task([this, fork] {
+    fork->version = std::make_shared<const Version>(versions_.get_version()->copy_without_filters());
+    hooks_.start_fork(fork);
+  });
 }
 
 void DiskShardStore::complete_purge(const PurgeScope& log_scope) {
@@ -211,9 +231,9 @@ void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
   ++context_.unfinished_table_job_count;
   // Without the barrier, a crash could leave replaced epochs in the log below the checkpoint.
   commit_queue_.post_task([this, buffer = view_->buffers.front(), barrier = hooks_.make_log_barrier(),
-                           horizons = horizons_,
+                           horizons = horizons_, ownership = ownership_,
                            checkpoint = std::make_shared<const Checkpoint>(std::move(checkpoint))] {
-    versions_.flush_buffer(*buffer, checkpoint, horizons, barrier);
+    versions_.flush_buffer(*buffer, checkpoint, horizons, ownership, barrier);
     --context_.unfinished_table_job_count;
   });
   replace_open_buffer(view_->buffers);

@@ -17,6 +17,16 @@
 
 namespace tideline {
 
+// The arguments of ShardStore::fork_store, and the Version whose tables the child gets.
+struct StoreFork {
+  ShardId child = 0;
+  Checkpoint checkpoint;
+  PartitionSet partitions;
+  std::shared_ptr<const Version> version;
+  // That of the parent. Once it is stopped, the files of `version` may be gone.
+  const StopSignal* stop_signal = nullptr;
+};
+
 // What a store needs from the rest of its node. All but make_log_barrier may be called from any thread.
 struct StoreHooks {
   std::function<void()> wake_worker;
@@ -27,6 +37,10 @@ struct StoreHooks {
   std::function<void(const Version&)> on_durable_version;
   // A follower will need the shard's epochs from `first_index` on.
   std::function<void(EpochIndex first_index)> retain_epochs;
+  // True if the node has a store of `shard` with a checkpoint.
+  std::function<bool(ShardId shard)> has_checkpoint;
+  // The fork counts as running until its last reference is gone.
+  std::function<void(std::shared_ptr<const StoreFork>)> start_fork;
 };
 
 class DiskShardStore final : public ShardStore {
@@ -60,6 +74,9 @@ class DiskShardStore final : public ShardStore {
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
   void set_horizons(const Horizons& horizons) override;
   PurgeScope get_purged_scope() const override { return get_durable_version()->purged_scope; }
+  void set_owned_partitions(const PartitionSet& partitions, uint64_t clock) override;
+  bool needs_fork(ShardId child) const override { return fork_.expired() && !hooks_.has_checkpoint(child); }
+  void fork_store(ShardId child, const Checkpoint& checkpoint, const PartitionSet& partitions) override;
   bool is_backlogged() const override;
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;
@@ -128,6 +145,9 @@ class DiskShardStore final : public ShardStore {
   std::shared_ptr<const Horizons> checkpoint_horizons_;
   // The calls of set_horizons since then.
   size_t horizon_change_count_ = 0;
+  // That of the next checkpoint.
+  std::shared_ptr<const Ownership> ownership_;
+  std::weak_ptr<const StoreFork> fork_;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;
   // Present while the store is serving.

@@ -23,10 +23,12 @@ class RunBuilder {
 
   RunWriter& get_writer() { return writer_; }
 
-  // The run has no tables if there are no rows.
-  const Run& finish_run() {
-    for (const TableInfo& info : writer_.finish_run())
-      run_.append_table(std::make_shared<Table>(context_, directory_, info));
+  // The run has no tables if there are no rows. They all belong to `ownership`.
+  const Run& finish_run(const Ownership& ownership) {
+    for (TableInfo& info : writer_.finish_run()) {
+      info.ownership_id = ownership.id;
+      run_.append_table(std::make_shared<Table>(context_, directory_, std::move(info)));
+    }
     if (sampler_) run_.sample = std::make_shared<const RunSample>(sampler_->make_sample());
     return run_;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/store/expiry_filter.h"
+#include "storage/store/foreign_rows.h"
 
 namespace tideline {
 namespace {
@@ -84,11 +85,16 @@ std::unique_ptr<RowCursor> Run::make_sequential_cursor(const KeyRange& range) co
   return make_table_cursor(std::move(selected_tables), range, /*is_sequential=*/true);
 }
 
-std::unique_ptr<RowCursor> Run::make_live_cursor(Tree tree, const Horizons& horizons) const {
+std::unique_ptr<RowCursor> Run::make_live_cursor(Tree tree, const Horizons& horizons,
+                                                 const Ownership& ownership) const {
   const bool has_expired_data = std::ranges::any_of(tables, [&](const RunTable& entry) {
     return entry.table->get_info().classify_expiry(horizons) != TableExpiry::kNone;
   });
   std::unique_ptr<RowCursor> rows = make_sequential_cursor(kAllKeys);
+  if (std::ranges::any_of(tables, [&](const RunTable& entry) {
+        return entry.table->get_info().may_have_foreign_rows(ownership);
+      }))
+    rows = make_owned_cursor(std::move(rows), tree, ownership.partitions);
   return has_expired_data ? make_filtered_cursor(std::move(rows), tree, horizons) : std::move(rows);
 }
 
@@ -107,7 +113,8 @@ Manifest Version::make_manifest() const {
   Manifest manifest{.index = checkpoint->index,
                     .snapshot_index = snapshot_index,
                     .horizons = *horizons,
-                    .purged_scope = purged_scope};
+                    .purged_scope = purged_scope,
+                    .ownership = *ownership};
   for (const Family family : kFamilies) {
     for (const Run& run : runs[family]) {
       std::vector<TableInfo>& tables = manifest.runs[family].emplace_back();
@@ -182,7 +189,7 @@ void Version::append_scan_cursors(const KeyRange& range, std::string_view partit
 void Version::append_sequential_cursors(Tree tree, CursorList& cursors) const {
   for (const Family family : kFamilies) {
     if (get_tree(family) != tree) continue;
-    for (const Run& run : runs[family]) cursors.push_back(run.make_live_cursor(tree, *horizons));
+    for (const Run& run : runs[family]) cursors.push_back(run.make_live_cursor(tree, *horizons, *ownership));
   }
 }
 

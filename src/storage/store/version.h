@@ -56,8 +56,9 @@ struct Run {
   // Returns an input for a MergeCursor, with the rows of the forward `range`. The run and `range`
   // must outlive the cursor.
   std::unique_ptr<RowCursor> make_sequential_cursor(const KeyRange& range) const;
-  // Returns such a cursor for all rows, without the data that has expired. `horizons` must outlive it too.
-  std::unique_ptr<RowCursor> make_live_cursor(Tree tree, const Horizons& horizons) const;
+  // Returns such a cursor for all rows, without expired data and foreign rows. The arguments must outlive it.
+  std::unique_ptr<RowCursor> make_live_cursor(Tree tree, const Horizons& horizons,
+                                              const Ownership& ownership) const;
 
  private:
   const Table* find_candidate_table(const KeyProbe& probe) const;
@@ -71,6 +72,7 @@ struct Version {
   // As in Manifest.
   std::shared_ptr<const Horizons> horizons = std::make_shared<const Horizons>();
   PurgeScope purged_scope;
+  std::shared_ptr<const Ownership> ownership = std::make_shared<const Ownership>();
   // Newest first. Only the first run of requests has a significant position.
   std::array<std::vector<Run>, kFamilyCount> runs;
   // How many write buffers have been flushed since the store was opened.
@@ -95,7 +97,7 @@ struct Version {
   // `range` is within one partition, and `item_range` is that range without `partition_prefix`.
   void append_scan_cursors(const KeyRange& range, std::string_view partition_prefix,
                            const KeyRange& item_range, CursorList& cursors) const;
-  // These cursors omit the data that has expired.
+  // These cursors omit expired data and foreign rows.
   void append_sequential_cursors(Tree tree, CursorList& cursors) const;
   // For a forward visit of the items of all partitions in `range`. If the visit needs only `item`, the
   // cursors omit the family that cannot have it.

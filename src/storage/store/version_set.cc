@@ -7,6 +7,7 @@
 
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/store/expiry_filter.h"
+#include "storage/store/foreign_rows.h"
 #include "storage/store/run_builder.h"
 
 namespace tideline {
@@ -28,7 +29,8 @@ Version make_version(const Manifest& manifest,
       .checkpoint = std::make_shared<const Checkpoint>(Checkpoint{manifest.index, manifest.metadata}),
       .snapshot_index = manifest.snapshot_index,
       .horizons = std::make_shared<const Horizons>(manifest.horizons),
-      .purged_scope = manifest.purged_scope};
+      .purged_scope = manifest.purged_scope,
+      .ownership = std::make_shared<const Ownership>(manifest.ownership)};
   for (const Family family : kFamilies) {
     for (size_t index = 0; index < manifest.runs[family].size(); ++index) {
       Run& run = version.runs[family].emplace_back();
@@ -156,7 +158,7 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
   remove_unreferenced_files(directory_, manifest);
   reset_purges(manifest.purged_scope);
   // An expiry or a purge may have been interrupted.
-  has_deferred_compaction_ = manifest.horizons.clock != 0;
+  has_deferred_compaction_ = manifest.horizons.clock != 0 || manifest.ownership.id != 0;
 }
 
 void VersionSet::reset_purges(const PurgeScope& purged_scope) {
@@ -193,11 +195,13 @@ void VersionSet::ensure_directory() {
 
 void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
                               std::shared_ptr<const Horizons> horizons,
+                              std::shared_ptr<const Ownership> ownership,
                               absl::FunctionRef<void()> before_commit) {
   ensure_directory();
   SortMemory sort_memory = context_.take_sort_memory();
   // Compactions add no key, so these runs cover the keys of those that will be behind the new ones.
   const std::shared_ptr<const Version> older_version = get_version();
+  const bool is_narrowed = ownership->id != older_version->ownership->id;
   std::array<std::optional<RunBuilder>, kFamilyCount> builders;
   for (const Family family : kFamilies)
     builders[family].emplace(context_, directory_, get_write_options(family, /*pacer=*/nullptr, horizons),
@@ -207,16 +211,18 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
     if (tree == kItemTree ? !horizons->history.empty()
                           : horizons->request_ids.clock != 0 || horizons->results.clock != 0)
       rows = make_filtered_cursor(std::move(rows), tree, *horizons);
+    if (is_narrowed) rows = make_owned_cursor(std::move(rows), tree, ownership->partitions);
     while (rows->advance_row()) builders[get_family(tree, rows->get_key())]->add_row(*rows);
   }
   for (std::optional<RunBuilder>& builder : builders)
-    context_.counters.flushed_bytes += builder->finish_run().get_size();
+    context_.counters.flushed_bytes += builder->finish_run(*ownership).get_size();
   context_.recycle_sort_memory(std::move(sort_memory));
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();
   version.checkpoint = std::move(checkpoint);
   version.horizons = std::move(horizons);
+  if (is_narrowed) narrow_version(version, std::move(ownership));
   version.is_metadata_on_disk = false;
   ++version.flushed_buffer_count;
   for (const Family family : kFamilies) {

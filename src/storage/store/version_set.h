@@ -46,10 +46,11 @@ class VersionSet {
   std::pair<std::shared_ptr<const Version>, std::string> read_manifest() const;
 
   void ensure_directory();
-  // Adds the rows of `buffer`, and commits them with `checkpoint` and its `horizons` after `before_commit`
-  // has returned. One thread at a time may call this or install_snapshot.
+  // Adds the rows of `buffer`, and commits them with `checkpoint`, `horizons` and `ownership` after
+  // `before_commit` has returned. One thread at a time may call this or install_snapshot.
   void flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
-                    std::shared_ptr<const Horizons> horizons, absl::FunctionRef<void()> before_commit);
+                    std::shared_ptr<const Horizons> horizons, std::shared_ptr<const Ownership> ownership,
+                    absl::FunctionRef<void()> before_commit);
   // Replaces everything. `get_table` returns a synced table in the directory for each entry of `manifest`.
   void install_snapshot(const Manifest& manifest,
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);
@@ -92,12 +93,12 @@ class VersionSet {
   GarbageSummary summarize_garbage(const Version& version, Family family) const;
   void merge_family(Family family);
   void purge_family(Family family);
-  // Commits nothing if snapshot_count_ is no longer `snapshot_count`.
+  // Also drops the foreign rows. Commits nothing if snapshot_count_ is no longer `snapshot_count`.
   TableRewrite rewrite_table(Family family, uint64_t snapshot_count, const Table& table, RowCursor& live_rows,
                              uint64_t estimated_bytes);
 
   // version_set_expiry.cc defines this group. All but the first need commit_mutex_.
-  // Rewrites the tables with overdue data, one at a time.
+  // Rewrites the tables with overdue data or foreign rows, one at a time.
   void expire_family(Family family);
   // Removes the tables whose rows have all expired, without reading them.
   void drop_expired_tables(Version& version);

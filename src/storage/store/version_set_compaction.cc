@@ -1,5 +1,6 @@
 // Runs the merges and purges that the CompactionPlanners of a VersionSet choose.
 #include "storage/io/processor_yield.h"
+#include "storage/store/foreign_rows.h"
 #include "storage/store/run_builder.h"
 #include "storage/store/version_set.h"
 
@@ -105,6 +106,7 @@ void VersionSet::merge_family(Family family) {
   const RunWindow window = plan.is_merge() ? plan.window : RunWindow();
   const uint64_t initial_snapshot_count = snapshot_count_;
   const std::shared_ptr<const Horizons> horizons = get_version()->horizons;
+  const std::shared_ptr<const Ownership> ownership = get_version()->ownership;
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
@@ -112,7 +114,7 @@ void VersionSet::merge_family(Family family) {
   CursorList cursors;
   uint64_t input_bytes = 0;
   for (const Run& run : inputs) {
-    cursors.push_back(run.make_live_cursor(get_tree(family), *horizons));
+    cursors.push_back(run.make_live_cursor(get_tree(family), *horizons, *ownership));
     input_bytes += run.get_size();
   }
   RunBuilder builder(context_, directory_, get_write_options(family, &context_.compaction_pacer, horizons),
@@ -127,7 +129,7 @@ void VersionSet::merge_family(Family family) {
     }
     return publish_version(*get_version());
   }
-  Run output = builder.finish_run();
+  Run output = builder.finish_run(*ownership);
   space.release_reservation();
   context_.counters.compacted_bytes += output.get_size();
 
@@ -219,12 +221,19 @@ TableRewrite VersionSet::rewrite_table(Family family, uint64_t snapshot_count, c
   }
   RunWriter writer(context_, directory_,
                    get_write_options(family, &context_.compaction_pacer, get_version()->horizons));
-  if (!copy_rows(live_rows, writer, *space,
-                 [&] { writer.add_row(live_rows.get_key(), live_rows.get_value()); }))
+  const std::shared_ptr<const Ownership> ownership = get_version()->ownership;
+  const bool may_have_foreign_rows = table.get_info().may_have_foreign_rows(*ownership);
+  if (!copy_rows(live_rows, writer, *space, [&] {
+        if (!may_have_foreign_rows ||
+            is_owned_row(ownership->partitions, get_tree(family), live_rows.get_key()))
+          writer.add_row(live_rows.get_key(), live_rows.get_value());
+      }))
     return {.output_bytes = space->get_written_bytes() + kSpaceCheckIntervalBytes + margin_bytes};
   Run output;
-  for (const TableInfo& info : writer.finish_run())
-    output.append_table(std::make_shared<Table>(context_, directory_, info));
+  for (TableInfo& info : writer.finish_run()) {
+    info.ownership_id = ownership->id;
+    output.append_table(std::make_shared<Table>(context_, directory_, std::move(info)));
+  }
   space.reset();
   context_.counters.compacted_bytes += output.get_size();
 

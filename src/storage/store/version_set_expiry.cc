@@ -1,4 +1,5 @@
-// Frees the expired data of a VersionSet, and tracks the purges that operators have requested.
+// Frees the expired data and the foreign rows of a VersionSet, and tracks the purges that operators have
+// requested.
 #include "storage/store/expiry_filter.h"
 #include "storage/store/version_set.h"
 
@@ -22,13 +23,15 @@ void VersionSet::drop_expired_tables(Version& version) {
 }
 
 TableList VersionSet::list_expiring_tables(const Version& version, Family family) const {
-  if (version.horizons->clock == 0) return {};
+  if (version.horizons->clock == 0 && version.ownership->id == 0) return {};
   const bool is_purging = families_[family].expired_scope < version.horizons->purge;
   TableList tables;
   for (const Run& run : version.runs[family]) {
     for (const RunTable& entry : run.tables) {
-      if (entry.table->get_info().classify_expiry(*version.horizons) >=
-          (is_purging ? TableExpiry::kRecent : TableExpiry::kOverdue))
+      const TableInfo& info = entry.table->get_info();
+      if (info.may_have_foreign_rows(*version.ownership) ||
+          info.classify_expiry(*version.horizons) >=
+              (is_purging ? TableExpiry::kRecent : TableExpiry::kOverdue))
         tables.push_back(entry.table.get());
     }
   }

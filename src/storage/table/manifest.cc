@@ -29,6 +29,17 @@ bool has_unique_ids(const Manifest& manifest) {
   return are_unique;
 }
 
+// Reads the rest of `decoder`.
+bool decode_ownership(Decoder& decoder, Manifest& manifest) {
+  if (decoder.is_empty()) return true;
+  PartitionSet partitions;
+  bool is_valid = decoder.read(partitions) && !partitions.is_everything();
+  manifest.ownership = Ownership(std::move(partitions));
+  visit_table_infos(manifest,
+                    [&](TableInfo& table) { is_valid = is_valid && decoder.read(table.ownership_id); });
+  return is_valid && decoder.is_empty();
+}
+
 }  // namespace
 
 absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata) {
@@ -36,6 +47,10 @@ absl::Cord encode_manifest(const Manifest& manifest, const absl::Cord& metadata)
   for (const Family family : kFamilies)
     append_encoded(bytes, manifest.runs[family], manifest.samples[family]);
   append_encoded(bytes, manifest.horizons, manifest.purged_scope);
+  if (manifest.ownership.id != 0) {
+    append_encoded(bytes, manifest.ownership.partitions);
+    visit_table_infos(manifest, [&](const TableInfo& table) { append_encoded(bytes, table.ownership_id); });
+  }
   // The metadata can have tens of megabytes, so it is not copied.
   absl::Cord encoding(encode(manifest.index, manifest.snapshot_index, metadata.size()));
   encoding.Append(metadata);
@@ -54,8 +69,8 @@ bool decode_manifest(std::string_view bytes, Manifest& manifest) {
                             [](const auto& sample) { return sample.live_keys.size() > sample.row_count; }))
       return false;
   }
-  return decoder.read_all(manifest.horizons, manifest.purged_scope) && has_ordered_runs(manifest) &&
-         has_unique_ids(manifest);
+  return decoder.read(manifest.horizons, manifest.purged_scope) && decode_ownership(decoder, manifest) &&
+         has_ordered_runs(manifest) && has_unique_ids(manifest);
 }
 
 }  // namespace tideline

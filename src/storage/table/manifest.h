@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/cords.h"
+#include "model/partition_set.h"
 #include "storage/table/expiry_summary.h"
 
 namespace tideline {
@@ -16,6 +17,18 @@ constexpr std::string_view kManifestName = "manifest";
 // An empty file that distinguishes a store that has lost its manifest from one that never had one. The log
 // cannot tell, because it lacks the epochs that came in a snapshot.
 constexpr std::string_view kCheckpointMarkerName = "checkpointed";
+
+// The partitions whose rows a store keeps. Those of the others are *foreign*, and left over from a split.
+struct Ownership {
+  Ownership() = default;
+  explicit Ownership(PartitionSet owned_partitions)
+      : partitions(std::move(owned_partitions)),
+        id(partitions.is_everything() ? 0 : hash_bytes(encode(partitions)) | 1) {}
+
+  PartitionSet partitions;
+  // Identifies `partitions`.
+  uint64_t id = 0;
+};
 
 struct TableInfo {
   // Names the file in this store.
@@ -32,10 +45,13 @@ struct TableInfo {
   // Of its keys of kStampedFamily.
   ClockRange stamp_clocks;
   ExpirySummary expiry;
+  // The Ownership::id under which it was written. Only the manifest of a split shard stores it.
+  uint64_t ownership_id = 0;
 
   TableExpiry classify_expiry(const Horizons& horizons) const {
     return expiry.classify_table(horizons, stamp_clocks);
   }
+  bool may_have_foreign_rows(const Ownership& ownership) const { return ownership_id != ownership.id; }
   TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key, table_id, stamp_clocks, expiry)
 };
 
@@ -63,6 +79,7 @@ struct Manifest {
   Horizons horizons;
   // The last purge that is complete.
   PurgeScope purged_scope;
+  Ownership ownership;
 };
 
 // `manifest` is a Manifest, which may be const.

@@ -50,7 +50,7 @@ bool run_log_segment(std::string_view bytes) {
   std::ofstream(get_segment_path(directory, 1), std::ios::binary) << build_segment(input);
   FileSystemWithoutSync file_system;
   LogIndex index;
-  for (ShardId shard = 0; shard < kShardCount; ++shard) index.shards[shard] = {};
+  for (ShardId shard = 0; shard < kShardCount; ++shard) index.shards[shard].had_replica = true;
   SegmentWriter writer(file_system, directory, {});
   bool is_accepted = true;
   try {

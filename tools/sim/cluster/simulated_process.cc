@@ -100,7 +100,10 @@ void SimulatedProcess::start_workers() {
         [this, index](NodeId receiver, Lane lane, const std::string& packet) {
           route_packet(index, receiver, lane, packet);
         },
-        [this](std::string_view reason) { record_exit(reason); });
+        [this](std::string_view reason) { record_exit(reason); },
+        [this](ShardId child, std::shared_ptr<const ShardDisk> fork) {
+          get_worker(child).finish_fork(child, std::move(fork));
+        });
   }
 }
 

@@ -4,7 +4,7 @@ namespace tideline::sim {
 
 SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& storage, NodeLog& node_log,
                                  const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink,
-                                 ExitHandler exit_handler)
+                                 ExitHandler exit_handler, SimulatedStore::ForkHandler fork_handler)
     : cluster_(cluster),
       storage_(storage),
       node_log_(node_log),
@@ -12,6 +12,7 @@ SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& 
       node_(config.node),
       packet_sink_(std::move(packet_sink)),
       exit_handler_(std::move(exit_handler)),
+      fork_handler_(std::move(fork_handler)),
       alarm_(cluster.environment.scheduler, storage.read_tasks, [this] { run_iteration(); }),
       log_(storage, node_log, [this] { request_iteration(); }) {
   const std::vector<uint16_t> owners = config.topology->assign_workers(node_, config.worker_count);
@@ -26,7 +27,8 @@ SimulatedWorker::SimulatedWorker(ClusterContext& cluster, const StorageContext& 
 }
 
 ReplicaDisk SimulatedWorker::open_store(ShardId shard) {
-  stores_[shard] = &all_stores_.emplace_back(storage_, node_log_, shard, [this] { request_iteration(); });
+  stores_[shard] = &all_stores_.emplace_back(
+      storage_, node_log_, shard, [this] { request_iteration(); }, fork_handler_);
   return {shard, stores_[shard], storage_.disk.shards[shard].checkpoint, node_log_.recover_shard(shard)};
 }
 
@@ -42,9 +44,23 @@ void SimulatedWorker::rebuild_replica(ShardId shard) {
 }
 
 void SimulatedWorker::create_replica(ShardId shard) {
-  enqueue_change([this, shard] {
+  enqueue_creation(shard, std::make_shared<ShardDisk>());
+}
+
+void SimulatedWorker::finish_fork(ShardId child, std::shared_ptr<const ShardDisk> fork) {
+  post_input([this, child, fork = std::move(fork)](Worker& worker) {
+    worker.delete_empty_replica(child);
+    enqueue_creation(child, fork);
+  });
+}
+
+void SimulatedWorker::enqueue_creation(ShardId shard, std::shared_ptr<const ShardDisk> content) {
+  enqueue_change([this, shard, content = std::move(content)] {
     if (storage_.disk.has_replica(shard)) return true;
     if (!node_log_.discard_shard(shard)) return false;
+    storage_.disk.shards[shard].checkpoint = content->checkpoint;
+    storage_.disk.shards[shard].rows = content->rows;
+    node_log_.record_snapshot(shard, content->checkpoint.index);
     storage_.disk.set_has_replica(shard, true);
     post_input([disk = open_store(shard)](Worker& worker) { worker.add_replica(disk); });
     return true;

@@ -25,7 +25,7 @@ class SimulatedWorker final : private WorkerHost {
 
   SimulatedWorker(ClusterContext& cluster, const StorageContext& storage, NodeLog& node_log,
                   const NodeClock& clock, const WorkerConfig& config, PacketSink packet_sink,
-                  ExitHandler exit_handler);
+                  ExitHandler exit_handler, SimulatedStore::ForkHandler fork_handler);
 
   // Passes `input` to the worker in its next iteration.
   void post_input(Input input);
@@ -34,6 +34,8 @@ class SimulatedWorker final : private WorkerHost {
   // Replaces the replica of `shard` with an empty one, as the server does when its store is damaged. Does
   // nothing while that is in progress.
   void rebuild_replica(ShardId shard);
+  // See SimulatedStore::ForkHandler.
+  void finish_fork(ShardId child, std::shared_ptr<const ShardDisk> fork);
 
  private:
   struct Packet {
@@ -52,6 +54,8 @@ class SimulatedWorker final : private WorkerHost {
   void stop_node(std::string_view reason) override;
 
   ReplicaDisk open_store(ShardId shard);
+  // Gives a new replica the checkpoint and the rows of `content`.
+  void enqueue_creation(ShardId shard, std::shared_ptr<const ShardDisk> content);
   // Tries `change` after all earlier ones, and again until it returns true.
   void enqueue_change(std::function<bool()> change);
   void schedule_change();
@@ -67,6 +71,7 @@ class SimulatedWorker final : private WorkerHost {
   NodeId node_;
   PacketSink packet_sink_;
   ExitHandler exit_handler_;
+  SimulatedStore::ForkHandler fork_handler_;
   bool has_exited_ = false;
   Alarm alarm_;
   SimulatedLog log_;

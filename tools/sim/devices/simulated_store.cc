@@ -9,11 +9,13 @@
 
 namespace tideline::sim {
 
-SimulatedStore::SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker)
+SimulatedStore::SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker,
+                               ForkHandler fork_handler)
     : context_(context),
       log_(log),
       shard_(shard),
       wake_worker_(std::move(wake_worker)),
+      fork_handler_(std::move(fork_handler)),
       disk_(context.disk.shards[shard]),
       rows_(disk_.rows),
       versioned_reader_(context, shard, rows_, wake_worker_),
@@ -85,13 +87,45 @@ void SimulatedStore::set_horizons(const Horizons& horizons) {
   horizons_ = horizons;
   if (horizons.clock == 0) return;
   horizon_history_.push_back(horizons);
+  replace_rows(horizons.clock,
+               [this](const RowKey& key, const Value& value) { return find_expired_value(key, value); });
+}
+
+void SimulatedStore::set_owned_partitions(const PartitionSet& partitions, uint64_t clock) {
+  replace_rows(clock, [&](const RowKey& key, const Value& /*value*/) {
+    return partitions.contains(key.partition, hash_bytes(key.partition)) ? std::nullopt
+                                                                         : std::optional(encode(Value{}));
+  });
+}
+
+bool SimulatedStore::needs_fork(ShardId child) const {
+  return fork_.expired() &&
+         !(context_.disk.has_replica(child) && context_.disk.shards[child].checkpoint.index > 0);
+}
+
+void SimulatedStore::fork_store(ShardId child, const Checkpoint& checkpoint, const PartitionSet& partitions) {
+  const auto fork = std::make_shared<ShardDisk>();
+  fork->checkpoint = {checkpoint.index, checkpoint.metadata + std::string(checkpoint.metadata_suffix)};
+  fork_ = fork;
+  enqueue_disk_write(context_.profile.max_checkpoint_time, [this, child, partitions, fork] {
+    disk_.rows.visit_rows([&](const RowKey& key, std::string_view value) {
+      if (partitions.contains(key.partition, hash_bytes(key.partition)))
+        fork->rows.write_row(Rows::encode_row_key(key), std::string(value));
+    });
+    fork_handler_(child, fork);
+  });
+}
+
+void SimulatedStore::replace_rows(
+    uint64_t clock,
+    absl::FunctionRef<std::optional<std::string>(const RowKey&, const Value&)> find_replacement) {
   const size_t first_write_index = writes_since_checkpoint_.size();
   rows_.visit_rows([&](const RowKey& key, std::string_view encoded_value) {
     Value value;
     TIDELINE_CHECK(decode(encoded_value, value));
-    std::optional<std::string> replacement = find_expired_value(key, value);
+    std::optional<std::string> replacement = find_replacement(key, value);
     if (!replacement) return;
-    versioned_reader_.record_write(key, Value{}, {horizons.clock});
+    versioned_reader_.record_write(key, Value{}, {clock});
     writes_since_checkpoint_.emplace_back(Rows::encode_row_key(key), *std::move(replacement));
   });
   for (const auto& [key, value] : std::span(writes_since_checkpoint_).subspan(first_write_index))

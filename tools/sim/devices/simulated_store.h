@@ -19,7 +19,11 @@ namespace tideline::sim {
 
 class SimulatedStore final : public ShardStore {
  public:
-  SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker);
+  // Creates the replica of `child` with the checkpoint and the rows of `disk`, and keeps `disk` until then.
+  using ForkHandler = std::function<void(ShardId child, std::shared_ptr<const ShardDisk> disk)>;
+
+  SimulatedStore(const StorageContext& context, NodeLog& log, ShardId shard, Task wake_worker,
+                 ForkHandler fork_handler = {});
 
   void set_backlogged(bool is_backlogged);
   bool is_writing() const { return !disk_writes_.empty(); }
@@ -36,6 +40,10 @@ class SimulatedStore final : public ShardStore {
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
   // Removes all expired data at once, which is the earliest that the contract permits.
   void set_horizons(const Horizons& horizons) override;
+  // Removes the other rows at once.
+  void set_owned_partitions(const PartitionSet& partitions, uint64_t clock) override;
+  bool needs_fork(ShardId child) const override;
+  void fork_store(ShardId child, const Checkpoint& checkpoint, const PartitionSet& partitions) override;
   bool is_backlogged() const override { return is_backlogged_; }
   bool is_checkpoint_due() const override;
   void start_checkpoint(Checkpoint checkpoint) override;
@@ -58,6 +66,10 @@ class SimulatedStore final : public ShardStore {
   void check_key(const RowKey& key) const;
   // Returns the encoded Value that replaces `value` under horizons_, or none if it stays.
   std::optional<std::string> find_expired_value(const RowKey& key, const Value& value) const;
+  // Replaces each row for which `find_replacement` returns an encoded Value. It ends at `clock` for pins.
+  void replace_rows(
+      uint64_t clock,
+      absl::FunctionRef<std::optional<std::string>(const RowKey&, const Value&)> find_replacement);
   void invalidate_cached_value();
   // Evaluates `read` now or at a later time, and reports its result after that.
   void schedule_read(ReadId id, std::function<std::string()> read);
@@ -74,6 +86,8 @@ class SimulatedStore final : public ShardStore {
   NodeLog& log_;
   ShardId shard_;
   Task wake_worker_;
+  ForkHandler fork_handler_;
+  std::weak_ptr<const ShardDisk> fork_;
   ShardDisk& disk_;
 
   Rows rows_;
