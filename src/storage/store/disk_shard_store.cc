@@ -73,7 +73,7 @@ void DiskShardStore::set_horizons(const Horizons& horizons) {
 
 void DiskShardStore::set_owned_partitions(const PartitionSet& partitions, uint64_t clock) {
   if (partitions == ownership_->partitions) return;
-  ownership_ = std::make_shared<const Ownership>(partitions);
+  ownership_ = std::make_shared<const StoreOwnership>(partitions);
   // The tables of the next checkpoint may lack rows that are visible at earlier clocks.
   open_buffer_->raise_max_clock(clock);
   is_garbage_checkpoint_due_ = true;

@@ -146,7 +146,7 @@ class DiskShardStore final : public ShardStore {
   // The calls of set_horizons since then.
   size_t horizon_change_count_ = 0;
   // That of the next checkpoint.
-  std::shared_ptr<const Ownership> ownership_;
+  std::shared_ptr<const StoreOwnership> ownership_;
   std::weak_ptr<const StoreFork> fork_;
   uint64_t started_checkpoint_count_ = 0;
   EpochIndex started_checkpoint_index_ = 0;

@@ -40,7 +40,7 @@ std::unique_ptr<RowCursor> make_owned_cursor(std::unique_ptr<RowCursor> rows, Tr
   return std::make_unique<OwnedCursor>(std::move(rows), tree, partitions);
 }
 
-void narrow_version(Version& version, std::shared_ptr<const Ownership> ownership) {
+void narrow_version(Version& version, std::shared_ptr<const StoreOwnership> ownership) {
   version.ownership = std::move(ownership);
   for (const Family family : {kItemFamily, kStampedFamily}) {
     for (Run& run : version.runs[family]) {

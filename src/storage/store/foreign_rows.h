@@ -13,6 +13,6 @@ std::unique_ptr<RowCursor> make_owned_cursor(std::unique_ptr<RowCursor> rows, Tr
                                              const PartitionSet& partitions);
 
 // Gives `version` the narrower `ownership`. Its samples then estimate the garbage among the owned rows.
-void narrow_version(Version& version, std::shared_ptr<const Ownership> ownership);
+void narrow_version(Version& version, std::shared_ptr<const StoreOwnership> ownership);
 
 }  // namespace tideline

@@ -24,7 +24,7 @@ class RunBuilder {
   RunWriter& get_writer() { return writer_; }
 
   // The run has no tables if there are no rows. They all belong to `ownership`.
-  const Run& finish_run(const Ownership& ownership) {
+  const Run& finish_run(const StoreOwnership& ownership) {
     for (TableInfo& info : writer_.finish_run()) {
       info.ownership_id = ownership.id;
       run_.append_table(std::make_shared<Table>(context_, directory_, std::move(info)));

@@ -40,7 +40,7 @@ bool write_forked_store(const StoreContext& context, const StoreFork& fork, cons
   sync_directory(context.file_system, directory);
 
   Version version = *fork.version;
-  narrow_version(version, std::make_shared<const Ownership>(fork.partitions));
+  narrow_version(version, std::make_shared<const StoreOwnership>(fork.partitions));
   Manifest manifest = version.make_manifest();
   manifest.index = manifest.snapshot_index = fork.checkpoint.index;
   absl::Cord metadata(fork.checkpoint.metadata);

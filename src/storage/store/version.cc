@@ -86,7 +86,7 @@ std::unique_ptr<RowCursor> Run::make_sequential_cursor(const KeyRange& range) co
 }
 
 std::unique_ptr<RowCursor> Run::make_live_cursor(Tree tree, const Horizons& horizons,
-                                                 const Ownership& ownership) const {
+                                                 const StoreOwnership& ownership) const {
   const bool has_expired_data = std::ranges::any_of(tables, [&](const RunTable& entry) {
     return entry.table->get_info().classify_expiry(horizons) != TableExpiry::kNone;
   });

@@ -58,7 +58,7 @@ struct Run {
   std::unique_ptr<RowCursor> make_sequential_cursor(const KeyRange& range) const;
   // Returns such a cursor for all rows, without expired data and foreign rows. The arguments must outlive it.
   std::unique_ptr<RowCursor> make_live_cursor(Tree tree, const Horizons& horizons,
-                                              const Ownership& ownership) const;
+                                              const StoreOwnership& ownership) const;
 
  private:
   const Table* find_candidate_table(const KeyProbe& probe) const;
@@ -72,7 +72,7 @@ struct Version {
   // As in Manifest.
   std::shared_ptr<const Horizons> horizons = std::make_shared<const Horizons>();
   PurgeScope purged_scope;
-  std::shared_ptr<const Ownership> ownership = std::make_shared<const Ownership>();
+  std::shared_ptr<const StoreOwnership> ownership = std::make_shared<const StoreOwnership>();
   // Newest first. Only the first run of requests has a significant position.
   std::array<std::vector<Run>, kFamilyCount> runs;
   // How many write buffers have been flushed since the store was opened.

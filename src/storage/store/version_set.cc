@@ -30,7 +30,7 @@ Version make_version(const Manifest& manifest,
       .snapshot_index = manifest.snapshot_index,
       .horizons = std::make_shared<const Horizons>(manifest.horizons),
       .purged_scope = manifest.purged_scope,
-      .ownership = std::make_shared<const Ownership>(manifest.ownership)};
+      .ownership = std::make_shared<const StoreOwnership>(manifest.ownership)};
   for (const Family family : kFamilies) {
     for (size_t index = 0; index < manifest.runs[family].size(); ++index) {
       Run& run = version.runs[family].emplace_back();
@@ -195,7 +195,7 @@ void VersionSet::ensure_directory() {
 
 void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
                               std::shared_ptr<const Horizons> horizons,
-                              std::shared_ptr<const Ownership> ownership,
+                              std::shared_ptr<const StoreOwnership> ownership,
                               absl::FunctionRef<void()> before_commit) {
   ensure_directory();
   SortMemory sort_memory = context_.take_sort_memory();

@@ -49,7 +49,7 @@ class VersionSet {
   // Adds the rows of `buffer`, and commits them with `checkpoint`, `horizons` and `ownership` after
   // `before_commit` has returned. One thread at a time may call this or install_snapshot.
   void flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
-                    std::shared_ptr<const Horizons> horizons, std::shared_ptr<const Ownership> ownership,
+                    std::shared_ptr<const Horizons> horizons, std::shared_ptr<const StoreOwnership> ownership,
                     absl::FunctionRef<void()> before_commit);
   // Replaces everything. `get_table` returns a synced table in the directory for each entry of `manifest`.
   void install_snapshot(const Manifest& manifest,

@@ -106,7 +106,7 @@ void VersionSet::merge_family(Family family) {
   const RunWindow window = plan.is_merge() ? plan.window : RunWindow();
   const uint64_t initial_snapshot_count = snapshot_count_;
   const std::shared_ptr<const Horizons> horizons = get_version()->horizons;
-  const std::shared_ptr<const Ownership> ownership = get_version()->ownership;
+  const std::shared_ptr<const StoreOwnership> ownership = get_version()->ownership;
   lock.unlock();
   const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
   const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
@@ -221,7 +221,7 @@ TableRewrite VersionSet::rewrite_table(Family family, uint64_t snapshot_count, c
   }
   RunWriter writer(context_, directory_,
                    get_write_options(family, &context_.compaction_pacer, get_version()->horizons));
-  const std::shared_ptr<const Ownership> ownership = get_version()->ownership;
+  const std::shared_ptr<const StoreOwnership> ownership = get_version()->ownership;
   const bool may_have_foreign_rows = table.get_info().may_have_foreign_rows(*ownership);
   if (!copy_rows(live_rows, writer, *space, [&] {
         if (!may_have_foreign_rows ||

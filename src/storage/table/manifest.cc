@@ -34,7 +34,7 @@ bool decode_ownership(Decoder& decoder, Manifest& manifest) {
   if (decoder.is_empty()) return true;
   PartitionSet partitions;
   bool is_valid = decoder.read(partitions) && !partitions.is_everything();
-  manifest.ownership = Ownership(std::move(partitions));
+  manifest.ownership = StoreOwnership(std::move(partitions));
   visit_table_infos(manifest,
                     [&](TableInfo& table) { is_valid = is_valid && decoder.read(table.ownership_id); });
   return is_valid && decoder.is_empty();

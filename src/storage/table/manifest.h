@@ -19,9 +19,9 @@ constexpr std::string_view kManifestName = "manifest";
 constexpr std::string_view kCheckpointMarkerName = "checkpointed";
 
 // The partitions whose rows a store keeps. Those of the others are *foreign*, and left over from a split.
-struct Ownership {
-  Ownership() = default;
-  explicit Ownership(PartitionSet owned_partitions)
+struct StoreOwnership {
+  StoreOwnership() = default;
+  explicit StoreOwnership(PartitionSet owned_partitions)
       : partitions(std::move(owned_partitions)),
         id(partitions.is_everything() ? 0 : hash_bytes(encode(partitions)) | 1) {}
 
@@ -45,13 +45,13 @@ struct TableInfo {
   // Of its keys of kStampedFamily.
   ClockRange stamp_clocks;
   ExpirySummary expiry;
-  // The Ownership::id under which it was written. Only the manifest of a split shard stores it.
+  // The StoreOwnership::id under which it was written. Only the manifest of a split shard stores it.
   uint64_t ownership_id = 0;
 
   TableExpiry classify_expiry(const Horizons& horizons) const {
     return expiry.classify_table(horizons, stamp_clocks);
   }
-  bool may_have_foreign_rows(const Ownership& ownership) const { return ownership_id != ownership.id; }
+  bool may_have_foreign_rows(const StoreOwnership& ownership) const { return ownership_id != ownership.id; }
   TIDELINE_FIELDS(file_id, size, checksum, filter_size, first_key, last_key, table_id, stamp_clocks, expiry)
 };
 
@@ -79,7 +79,7 @@ struct Manifest {
   Horizons horizons;
   // The last purge that is complete.
   PurgeScope purged_scope;
-  Ownership ownership;
+  StoreOwnership ownership;
 };
 
 // `manifest` is a Manifest, which may be const.
