@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <optional>
 
 namespace tideline {
 
@@ -12,11 +13,15 @@ struct MemoryBudget {
   static constexpr size_t kMinTotalBytes = size_t{32} << 20;
   static constexpr size_t kMaxCompletedReadBytes = size_t{16} << 20;
   static constexpr size_t kBytesPerScanThread = size_t{64} << 20;
+  static constexpr size_t kMaxScanThreadCount = 8;
   // Four blocks of 64 KiB, for the rows and the indexes of items and of request ids. Open buffers may use
   // three quarters of `write_buffers`. With less, checkpoints write very small tables.
   static constexpr size_t kMinWriteBufferBytesPerReplica = size_t{384} << 10;
 
-  explicit MemoryBudget(size_t total_bytes, size_t replica_count = 0) : total(total_bytes) {
+  explicit MemoryBudget(size_t total_bytes, size_t replica_count = 0,
+                        std::optional<size_t> small_merge_bytes = {})
+      : total(total_bytes) {
+    small_merge = small_merge_bytes.value_or(small_merge);
     write_buffers = std::max(write_buffers, replica_count * kMinWriteBufferBytesPerReplica);
   }
 
@@ -33,8 +38,10 @@ struct MemoryBudget {
   size_t retained_sort_memory = total / 20;
   // Store threads wait while the results that no worker has taken exceed this.
   size_t completed_reads = std::min(total / 16, kMaxCompletedReadBytes);
-  // Each scan thread may hold the largest result.
-  size_t scan_thread_count = std::clamp<size_t>(total / kBytesPerScanThread, 2, 8);
+  // This many scan threads may hold the largest result at once.
+  size_t scan_thread_count = std::clamp<size_t>(total / kBytesPerScanThread, 2, kMaxScanThreadCount);
+  // Not memory, but the largest input of a kSmallMerge, since the runs of flushes grow with the budget.
+  size_t small_merge = total / 4;
   // The buffer of each sequential reader of a table: a power of two. A log sync may queue behind one read.
   size_t read_window = std::bit_floor(std::clamp(total / 2048, size_t{32} << 10, size_t{128} << 10));
 };

@@ -4,7 +4,6 @@
 
 #include <cstdlib>
 #include <numeric>
-#include <random>
 
 #include "storage/data_directory.h"
 #include "storage/io/checksum.h"
@@ -33,10 +32,13 @@ class DiskNodeStorage final : public NodeStorage {
         context_(get_file_system(config.file_system), stop_signal_,
                  MemoryBudget(config.options.memory_budget_bytes,
                               std::min(config.location.topology->count_replicas(config.location.node),
-                                       config.options.max_buffered_replica_count))),
+                                       config.options.max_buffered_replica_count),
+                              config.options.max_small_merge_bytes)),
         stores_(context_,
                 [this](ShardId shard, const StorageError& error) { handle_store_failure(shard, error); }),
         record_pool_({.thread_name = "node-record"}, stop_signal_) {
+    if (const auto rate = config.options.compaction_bytes_per_second)
+      context_.compaction_pacer.set_base_rate(*rate);
     directory_.check_contents();
     FileOwner& owner = context_.file_owner = directory_.get_owner();
     owner.start_id = generate_unique_id();
@@ -161,6 +163,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("log_memory_bytes", "Memory of the log's index and unsynced batches.", log.memory_bytes);
     add("store_checkpoints_total", "Completed checkpoints.", store.checkpoint_count);
     add("store_compactions_total", "Completed compactions.", store.compaction_count);
+    add("store_concurrent_merges_total", "Compactions that started beside a larger one of the same rows.",
+        store.concurrent_merge_count);
     add("store_flushed_bytes_total", "Table bytes written by checkpoints.", store.flushed_bytes);
     add("store_compacted_bytes_total", "Table bytes written by compactions.", store.compacted_bytes);
     add("store_purged_tables_total", "Tables that purges have rewritten or removed.",
@@ -186,6 +190,8 @@ class DiskNodeStorage final : public NodeStorage {
         scrubber_->get_pass_count());
     add("storage_scrub_bytes_total", "Bytes that those passes have verified.",
         scrubber_->get_verified_bytes());
+    add("storage_scrub_progress_ratio", "The share of the tables that the current pass has verified.",
+        scrubber_->get_progress());
     add("storage_memory_budget_bytes", "The part of the memory budget that is for storage.",
         context_.budget.total);
     return statistics;
@@ -383,26 +389,27 @@ class DiskNodeStorage final : public NodeStorage {
     }
   }
 
-  void verify_stores(absl::FunctionRef<void(size_t)> on_read) const {
-    // A node that restarts more often than a pass takes still reaches all stores eventually.
-    std::vector<ShardId> shards = stores_.list_shards();
-    std::ranges::shuffle(shards, std::mt19937_64(generate_unique_id()));
-    for (const ShardId shard : shards) {
-      stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& context) {
-        store.verify_files([&](size_t byte_count) {
-          context.stop_signal.throw_if_stopped();
-          on_read(byte_count);
-        });
+  void verify_store(ShardId shard, Scrubber::ReadHandler on_read) const {
+    stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& context) {
+      store.verify_files([&](size_t byte_count) {
+        context.stop_signal.throw_if_stopped();
+        on_read(byte_count);
       });
-    }
+    });
   }
 
   void start_scrubber() {
-    std::vector<Scrubber::Task> tasks = {[this](auto /*on_read*/) { directory_.verify_files(); },
-                                         [this](auto on_read) { log_->verify_segments(on_read); },
-                                         [this](auto on_read) { verify_stores(on_read); }};
-    scrubber_ = std::make_unique<Scrubber>(std::move(tasks), config_.options.scrub_interval,
-                                           config_.options.scrub_bytes_per_second, stop_signal_);
+    Scrubber::Config config{.verify_node_files =
+                                [this](Scrubber::ReadHandler on_read) {
+                                  directory_.verify_files();
+                                  log_->verify_segments(on_read);
+                                },
+                            .verify_store = std::bind_front(&DiskNodeStorage::verify_store, this),
+                            .get_store_sizes = [this] { return get_store_sizes(); },
+                            .interval = config_.options.scrub_interval,
+                            .min_bytes_per_second = config_.options.scrub_bytes_per_second,
+                            .position_path = config_.location.directory / "scrub"};
+    scrubber_ = std::make_unique<Scrubber>(std::move(config), context_.file_system, stop_signal_);
   }
 
   void report_failure(const StorageError& error) {

@@ -50,6 +50,10 @@ struct StorageOptions {
   // The pause before each pass that verifies all files on the disk, and the rate at which the pass reads.
   std::chrono::milliseconds scrub_interval = std::chrono::minutes(10);
   size_t scrub_bytes_per_second = size_t{16} << 20;
+  // These replace MemoryBudget::small_merge and CompactionPacer::kBytesPerSecond, so that a simulation has
+  // long merges of all sizes.
+  std::optional<size_t> max_small_merge_bytes;
+  std::optional<size_t> compaction_bytes_per_second;
 };
 
 struct StorageConfig {

@@ -4,9 +4,11 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <thread>
-#include <vector>
 
+#include "model/ids.h"
+#include "storage/io/file_system.h"
 #include "storage/io/storage_error.h"
 
 namespace tideline {
@@ -15,26 +17,43 @@ namespace tideline {
 // copies are intact and not when one of them needs this one for its rebuild.
 class Scrubber {
  public:
-  // Verifies some files, and throws StorageError if one is damaged. It passes the size of each read to its
-  // argument, which blocks to limit the rate.
-  using Task = std::function<void(absl::FunctionRef<void(size_t)> on_read)>;
+  // Receives the size of each read, and blocks to limit the rate.
+  using ReadHandler = absl::FunctionRef<void(size_t)>;
 
-  // Waits for `interval` before each pass over `tasks`. Set `stop_signal` before destroying the scrubber.
-  Scrubber(std::vector<Task> tasks, std::chrono::milliseconds interval, size_t bytes_per_second,
-           StopSignal& stop_signal);
+  struct Config {
+    // These two throw StorageError if a file is damaged.
+    std::function<void(ReadHandler)> verify_node_files;
+    std::function<void(ShardId, ReadHandler)> verify_store;
+    std::function<std::map<ShardId, uint64_t>()> get_store_sizes;
+    // The pause before each pass.
+    std::chrono::milliseconds interval{0};
+    // A pass that would take more than a day reads faster.
+    size_t min_bytes_per_second = 0;
+    // Names the next store of an unfinished pass, once that has read `bytes_per_save` since the last time.
+    Path position_path;
+    uint64_t bytes_per_save = uint64_t{256} << 20;
+  };
+
+  // Set `stop_signal` before destroying the scrubber.
+  Scrubber(Config config, FileSystem& file_system, StopSignal& stop_signal);
 
   uint64_t get_pass_count() const { return pass_count_; }
   uint64_t get_verified_bytes() const { return verified_bytes_; }
+  // The share of the tables that the current pass has verified, or 0 between passes.
+  double get_progress() const { return progress_; }
 
  private:
-  void run_passes(const std::stop_token& stop_token);
+  void run_pass(const std::stop_token& stop_token);
+  // The position is only a hint, so these two ignore errors.
+  ShardId read_position() const;
+  void save_position(ShardId next_shard) const;
 
-  std::vector<Task> tasks_;
-  const std::chrono::milliseconds interval_;
-  const size_t bytes_per_second_;
+  const Config config_;
+  FileSystem& file_system_;
   StopSignal& stop_signal_;
   std::atomic<uint64_t> pass_count_ = 0;
   std::atomic<uint64_t> verified_bytes_ = 0;
+  std::atomic<double> progress_ = 0;
   std::jthread thread_;
 };
 

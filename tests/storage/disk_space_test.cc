@@ -258,7 +258,9 @@ TEST(LogSpaceTest, ARecycledSegmentDoesNotKeepTheSizeOfALargeFrame) {
     node.sync_log();
     node.save_checkpoint(index);
   }
-  wait_until([&] { return node.get_statistic("log_retained_bytes") <= kMebibyte; });
+  wait_until([&] {
+    return node.get_statistic("log_retained_bytes") + node.get_statistic("log_catch_up_bytes") <= kMebibyte;
+  });
   node.close();
   for (const std::string& name : list_directory(node.get_log_directory()))
     EXPECT_LT(get_file_size(node.get_log_directory() / name), kMebibyte) << name;

@@ -1,3 +1,5 @@
+#include "storage/scrubber.h"
+
 #include <thread>
 
 #include "storage/test_node.h"
@@ -46,6 +48,44 @@ TEST_F(ScrubberTest, KeepsToItsRateAndStopsDuringAPass) {
   std::this_thread::sleep_for(std::chrono::milliseconds(100));
   EXPECT_LT(node_.get_statistic("storage_scrub_bytes_total"), kFileBytes / 8);
   node_.close();
+}
+
+TEST(ScrubResumeTest, ARestartContinuesAnUnfinishedPass) {
+  TestNode node;
+  std::vector<ShardId> shards;
+  // Returns the progress after the first read of `last_shard`, where it stops.
+  const auto run_until_shard = [&](ShardId last_shard, uint64_t pass_count) {
+    StopSignal stop_signal([](const StorageError& error) { ADD_FAILURE() << error.what(); });
+    std::atomic<const Scrubber*> running_scrubber = nullptr;
+    std::atomic<double> progress = -1;
+    const auto verify_store = [&](ShardId shard, Scrubber::ReadHandler on_read) {
+      shards.push_back(shard);
+      on_read(500);
+      wait_until([&] { return running_scrubber != nullptr; });
+      if (shard != last_shard || running_scrubber.load()->get_pass_count() < pass_count) return on_read(500);
+      stop_signal.request_stop();
+      progress = running_scrubber.load()->get_progress();
+    };
+    const Scrubber scrubber(
+        {.verify_node_files = [](Scrubber::ReadHandler /*on_read*/) {},
+         .verify_store = verify_store,
+         .get_store_sizes =
+             [] {
+               return std::map<ShardId, uint64_t>{{1, 1000}, {4, 1000}, {6, 1000}, {9, 1000}};
+             },
+         .min_bytes_per_second = size_t{1} << 30,
+         .position_path = node.config.location.directory / "scrub",
+         .bytes_per_save = 1000},
+        node.file_system, stop_signal);
+    running_scrubber = &scrubber;
+    wait_until([&] { return progress >= 0; });
+    return progress.load();
+  };
+  EXPECT_NEAR(run_until_shard(6, 0), 0.625, 0.001);
+  EXPECT_NEAR(run_until_shard(4, 1), 0.375, 0.001);
+  flip_byte(node.config.location.directory / "scrub", 2);
+  run_until_shard(1, 0);
+  EXPECT_THAT(shards, ::testing::ElementsAre(1, 4, 6, 6, 9, 1, 4, 1));
 }
 
 struct UnreadDamage {

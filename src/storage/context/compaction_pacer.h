@@ -16,6 +16,8 @@ class CompactionPacer {
   // The rate without overdue runs, and the increase for each.
   static constexpr size_t kBytesPerSecond = size_t{24} << 20;
 
+  // Replaces kBytesPerSecond, before any compaction.
+  void set_base_rate(size_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   void add_overdue_runs(ptrdiff_t count) {
     const std::lock_guard lock(mutex_);
     overdue_run_count_ += count;
@@ -25,13 +27,14 @@ class CompactionPacer {
   Clock::time_point reserve_bytes(size_t byte_count, Clock::time_point now) {
     const std::lock_guard lock(mutex_);
     const Clock::duration cost =
-        Clock::duration(std::chrono::seconds(1)) * byte_count / kBytesPerSecond / (1 + overdue_run_count_);
+        Clock::duration(std::chrono::seconds(1)) * byte_count / bytes_per_second_ / (1 + overdue_run_count_);
     // The time that it took to produce these bytes counts towards their cost.
     next_time_ = std::max(next_time_ + cost, now);
     return next_time_;
   }
 
  private:
+  size_t bytes_per_second_ = kBytesPerSecond;
   std::mutex mutex_;
   ptrdiff_t overdue_run_count_ = 0;
   Clock::time_point next_time_;

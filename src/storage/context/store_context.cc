@@ -3,22 +3,31 @@
 #include <unistd.h>
 
 namespace tideline {
+namespace {
+
+size_t get_max_open_table_count() { return sysconf(_SC_OPEN_MAX) / 4; }
+
+}  // namespace
 
 struct StoreContext::SharedState {
   SharedState(FileSystem& file_system, StopSignal& stop_signal, const MemoryBudget& budget)
       : space_ledger(file_system),
-        block_pool(budget.row_caches + budget.write_buffers),
+        block_pool(budget.row_caches + budget.write_buffers + budget.filters),
         checkpoint_scheduler(budget.write_buffers),
         retention(checkpoint_scheduler, budget.write_buffers),
+        open_tables(get_max_open_table_count(), budget.open_tables, counters.open_table_count,
+                    counters.open_table_bytes),
         completed_reads(budget.completed_reads),
-        read_pool({"store-read", 8, 0, std::chrono::microseconds(250)}, stop_signal),
-        scan_pool({"store-scan", budget.scan_thread_count, 0, std::chrono::milliseconds(2),
+        read_pool({"store-read", 16, 0, std::chrono::microseconds(250)}, stop_signal),
+        scan_pool({"store-scan", MemoryBudget::kMaxScanThreadCount, 0, std::chrono::milliseconds(2),
                    std::chrono::milliseconds(1)},
                   stop_signal),
         long_scan_pool({"store-scan-long", budget.scan_thread_count / 2, 2}, stop_signal),
         unlimited_scan_pool({"store-scan-max", budget.scan_thread_count / 2, 5}, stop_signal),
         flush_pool({"store-flush", 4, 2}, stop_signal),
-        compaction_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
+        small_merge_pool({"store-compact", kCompactionThreadCount, 5}, stop_signal),
+        medium_merge_pool({"store-compact", 2, 5}, stop_signal),
+        large_merge_pool({"store-compact", 2, 5}, stop_signal),
         purge_pool({"store-purge", 1, 5}, stop_signal),
         digest_pool({"store-digest", 2, 10}, stop_signal),
         page_pool({"store-page", kPageThreadCount, 5}, stop_signal),
@@ -34,6 +43,7 @@ struct StoreContext::SharedState {
   BlockPool block_pool;
   CheckpointScheduler checkpoint_scheduler;
   RetentionBudget retention;
+  OpenTableCache open_tables;
   CompactionPacer compaction_pacer;
   CompletedReadLimiter completed_reads;
   std::mutex sort_memory_mutex;
@@ -43,7 +53,9 @@ struct StoreContext::SharedState {
   ThreadPool long_scan_pool;
   ThreadPool unlimited_scan_pool;
   ThreadPool flush_pool;
-  ThreadPool compaction_pool;
+  ThreadPool small_merge_pool;
+  ThreadPool medium_merge_pool;
+  ThreadPool large_merge_pool;
   ThreadPool purge_pool;
   ThreadPool digest_pool;
   ThreadPool page_pool;
@@ -59,7 +71,7 @@ StoreContext::StoreContext(std::shared_ptr<SharedState> shared, FileSystem& file
       file_owner(shared_->file_owner),
       stop_signal(stop_signal),
       budget(budget),
-      max_open_table_count(sysconf(_SC_OPEN_MAX) / 4),
+      max_open_table_count(get_max_open_table_count()),
       counters(shared_->counters),
       disk_reserve_bytes(shared_->disk_reserve_bytes),
       is_disk_space_low(shared_->is_disk_space_low),
@@ -67,6 +79,7 @@ StoreContext::StoreContext(std::shared_ptr<SharedState> shared, FileSystem& file
       block_pool(shared_->block_pool),
       checkpoint_scheduler(shared_->checkpoint_scheduler),
       retention(shared_->retention),
+      open_tables(shared_->open_tables),
       compaction_pacer(shared_->compaction_pacer),
       completed_reads(shared_->completed_reads),
       read_pool(shared_->read_pool, stop_signal),
@@ -74,7 +87,9 @@ StoreContext::StoreContext(std::shared_ptr<SharedState> shared, FileSystem& file
       long_scan_pool(shared_->long_scan_pool, stop_signal),
       unlimited_scan_pool(shared_->unlimited_scan_pool, stop_signal),
       flush_pool(shared_->flush_pool, stop_signal),
-      compaction_pool(shared_->compaction_pool, stop_signal),
+      compaction_pools{{{shared_->small_merge_pool, stop_signal},
+                        {shared_->medium_merge_pool, stop_signal},
+                        {shared_->large_merge_pool, stop_signal}}},
       purge_pool(shared_->purge_pool, stop_signal),
       digest_pool(shared_->digest_pool, stop_signal),
       page_pool(shared_->page_pool, stop_signal),
@@ -106,8 +121,9 @@ void StoreContext::stop_threads() {
   SharedState& state = *shared_;
   for (ThreadPool* pool :
        {&state.read_pool, &state.scan_pool, &state.long_scan_pool, &state.unlimited_scan_pool,
-        &state.flush_pool, &state.compaction_pool, &state.purge_pool, &state.digest_pool, &state.page_pool,
-        &state.maintenance_pool, &state.removal_pool, &state.retry_pool})
+        &state.flush_pool, &state.small_merge_pool, &state.medium_merge_pool, &state.large_merge_pool,
+        &state.purge_pool, &state.digest_pool, &state.page_pool, &state.maintenance_pool, &state.removal_pool,
+        &state.retry_pool})
     pool->stop_threads();
 }
 

@@ -8,6 +8,8 @@
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/context/compaction_pacer.h"
 #include "storage/context/completed_read_limiter.h"
+#include "storage/context/merge_size.h"
+#include "storage/context/open_table_cache.h"
 #include "storage/context/space_ledger.h"
 #include "storage/io/checksum.h"
 #include "storage/io/file_owner.h"
@@ -27,6 +29,7 @@ constexpr size_t get_filter_weight(StoreReadMode mode) {
 struct StoreCounters {
   std::atomic<uint64_t> checkpoint_count = 0;
   std::atomic<uint64_t> compaction_count = 0;
+  std::atomic<uint64_t> concurrent_merge_count = 0;
   std::atomic<uint64_t> flushed_bytes = 0;
   std::atomic<uint64_t> compacted_bytes = 0;
   std::atomic<uint64_t> purged_table_count = 0;
@@ -71,8 +74,10 @@ struct StoreContext {
   void stop_threads();
   // The memory for the row cache of one serving store.
   size_t get_row_cache_share() const {
-    const size_t taken_bytes = retention.get_bytes_taken_from_caches() +
-                               counters.resident_table_bytes.load(std::memory_order_relaxed);
+    const size_t taken_bytes =
+        retention.get_bytes_taken_from_caches() +
+        counters.resident_table_bytes.load(std::memory_order_relaxed) +
+        std::max(counters.filter_bytes.load(std::memory_order_relaxed), budget.filters) - budget.filters;
     return (budget.row_caches - std::min(taken_bytes, budget.row_caches)) /
            std::max<size_t>(counters.serving_store_count.load(std::memory_order_relaxed), 1);
   }
@@ -84,6 +89,12 @@ struct StoreContext {
   size_t get_filter_share(StoreReadMode mode) const {
     return budget.filters / std::max({counters.filter_weight.load(), get_filter_weight(mode), size_t{1}}) *
            get_filter_weight(mode);
+  }
+  // What the filters of one leader's requests may take from the row caches, which keep at least a quarter of
+  // their memory.
+  size_t get_borrowable_filter_bytes() const {
+    return (budget.row_caches - std::min(counters.resident_table_bytes.load(), budget.row_caches)) / 4 * 3 /
+           std::max<size_t>(counters.serving_store_count, 1);
   }
   // The free space below which no write is admitted.
   uint64_t get_log_margin_bytes() const { return std::min(kMinFreeBytes, disk_reserve_bytes / 8); }
@@ -122,6 +133,7 @@ struct StoreContext {
   BlockPool& block_pool;
   CheckpointScheduler& checkpoint_scheduler;
   RetentionBudget& retention;
+  OpenTableCache& open_tables;
   CompactionPacer& compaction_pacer;
   CompletedReadLimiter& completed_reads;
 
@@ -133,7 +145,8 @@ struct StoreContext {
   const PoolHandle unlimited_scan_pool;
   // Checkpoints and received snapshots.
   const PoolHandle flush_pool;
-  const PoolHandle compaction_pool;
+  // By MergeSize. An expiry counts as a medium merge.
+  const std::array<PoolHandle, kMergeSizeCount> compaction_pools;
   // A purge reads a whole family, so it must not occupy the threads that bound the number of runs.
   const PoolHandle purge_pool;
   const PoolHandle digest_pool;

@@ -28,10 +28,12 @@ CompactionPlan CompactionPlanner::plan_compaction(const FamilySummary& summary, 
     return {kTieringMerge, window};
   const RunWindow waiting_window = result == SpaceLedger::Result::kWaitForOthers ? window : RunWindow();
 
-  if (family_ != kRequestFamily) {
+  if (family_ != kRequestFamily && !summary.has_older_runs) {
     // A merge reads each row once and leaves one run, so it is preferred if it fits whatever the samples say.
-    const RunWindow all_runs{0, summary.runs.size()};
-    if (is_full_compaction_due(summary.garbage) && try_reserve(estimate_max_output(summary, all_runs, now)) &&
+    const RunWindow all_runs{0, summary.runs.size(), 0,
+                             std::max(summary.runs.size(), get_tiering_rule(family_, jitter_).min_run_count)};
+    if (is_full_compaction_due(summary.garbage) && summary.garbage.total_bytes <= summary.max_merge_bytes &&
+        try_reserve(estimate_max_output(summary, all_runs, now)) &&
         try_reserve(estimate_live_bytes(summary.garbage)))
       return {kFullMerge, all_runs, {}, lacks_space};
     if (const std::optional<PurgeRequest> purge =
@@ -56,11 +58,15 @@ void CompactionPlanner::record_overflow(const RunWindow& window, uint64_t input_
 }
 
 RunWindow CompactionPlanner::pick_tiering_window(const FamilySummary& summary) const {
-  RunWindow window = pick_compaction(summary.runs, get_tiering_rule(family_, jitter_));
-  if (window.run_count > 0 || family_ != kStampedFamily || !summary.is_serving) return window;
-  window = pick_compaction(summary.runs, get_serving_stamped_rule(jitter_));
+  const TieringRule rule = get_tiering_rule(family_, jitter_);
+  RunWindow window = pick_compaction(summary.runs, rule, summary.max_merge_bytes);
+  if (window.run_count > 0 || family_ == kItemFamily || !summary.is_serving) return window;
+  window = family_ == kRequestFamily
+               ? pick_poorly_filtered_runs(summary.runs, summary.max_merge_bytes)
+               : pick_compaction(summary.runs, get_serving_stamped_rule(jitter_), summary.max_merge_bytes);
   // A new leader has many such runs, and must not merge them at full speed.
   window.overdue_run_count = 0;
+  window.due_run_count = rule.min_run_count;
   return window;
 }
 

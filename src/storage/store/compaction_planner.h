@@ -14,6 +14,9 @@ struct FamilySummary {
   GarbageSummary garbage;
   // The store is being read.
   bool is_serving = false;
+  // A larger merge has older runs, which `runs` omits. Only a kTieringMerge is then possible.
+  bool has_older_runs = false;
+  uint64_t max_merge_bytes = UINT64_MAX;
 };
 
 struct CompactionPlan {

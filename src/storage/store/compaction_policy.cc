@@ -11,6 +11,9 @@ constexpr uint64_t kMinBusyGarbageBytes = uint64_t{16} << 20;
 // A sample of 32 rows cannot resolve much less garbage.
 constexpr uint64_t kMaxLiveBytesPerGarbageByte = 16;
 constexpr uint64_t kMinSkippedTombstoneCount = 1'000'000;
+// Per new request id. A disk read costs as much CPU as rewriting about a hundred rows.
+constexpr double kMinPoorRunReadCount = 0.02;
+constexpr double kMinSavedReadCount = 0.1;
 
 // Returns the largest number of runs whose ranges contain one key.
 size_t get_overlap_depth(std::span<const RunSummary> runs) {
@@ -35,14 +38,17 @@ TieringRule get_tiering_rule(Family family, size_t jitter) {
 
 TieringRule get_serving_stamped_rule(size_t jitter) { return {16 + jitter % 7, 15, 84}; }
 
-RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule) {
+RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule, uint64_t max_bytes) {
   RunWindow window;
   for (size_t first_index = 0; first_index < runs.size(); ++first_index) {
+    uint64_t input_bytes = 0;
     uint64_t total_size = 0;
     uint64_t max_size = kMinRunBytes;
     for (size_t count = 1; first_index + count <= runs.size(); ++count) {
       const uint64_t size = std::max(runs[first_index + count - 1].size, kMinRunBytes);
       total_size += size;
+      input_bytes += runs[first_index + count - 1].size;
+      if (input_bytes > max_bytes) break;
       max_size = std::max(max_size, size);
       if (count >= rule.min_run_count && count > window.run_count &&
           max_size * rule.min_growth_factor <= total_size) {
@@ -55,7 +61,23 @@ RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& r
   const size_t due_run_count = is_almost_disjoint ? rule.min_disjoint_run_count : rule.min_run_count;
   if (window.run_count < due_run_count) return {};
   window.overdue_run_count = window.run_count - due_run_count;
+  window.due_run_count = due_run_count;
   return window;
+}
+
+RunWindow pick_poorly_filtered_runs(std::span<const RunSummary> runs, uint64_t max_bytes) {
+  const auto poor_runs = std::ranges::find_if(
+      runs, [](const RunSummary& run) { return run.reads_per_new_id >= kMinPoorRunReadCount; });
+  const auto first_index = static_cast<size_t>(poor_runs - runs.begin());
+  RunWindow window = pick_compaction(runs.subspan(first_index), {3, 2, SIZE_MAX}, max_bytes);
+  window.first_index += first_index;
+  double total_read_count = 0;
+  double min_read_count = 1;
+  for (const RunSummary& run : runs.subspan(window.first_index, window.run_count)) {
+    total_read_count += run.reads_per_new_id;
+    min_read_count = std::min(min_read_count, run.reads_per_new_id);
+  }
+  return total_read_count - min_read_count >= kMinSavedReadCount ? window : RunWindow();
 }
 
 bool are_scans_slowed_by_tombstones(const GarbageSummary& summary) {

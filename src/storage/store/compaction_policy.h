@@ -12,6 +12,8 @@ struct RunSummary {
   uint64_t size = 0;
   std::string_view first_key;
   std::string_view last_key;
+  // See Run.
+  double reads_per_new_id = 0;
 };
 
 // Consecutive runs.
@@ -20,6 +22,8 @@ struct RunWindow {
   size_t run_count = 0;
   // How many more runs it has than a compaction needs.
   size_t overdue_run_count = 0;
+  // While its merge runs, further runs beyond this count are overdue.
+  size_t due_run_count = SIZE_MAX;
 };
 
 struct TieringRule {
@@ -37,10 +41,15 @@ TieringRule get_tiering_rule(Family family, size_t jitter);
 // by this earlier rule, as far as the pace of compactions permits.
 TieringRule get_serving_stamped_rule(size_t jitter);
 
-// Lazy tiering: returns the longest window of `runs` that satisfies `rule`, or an empty window. Each merge
-// thus multiplies the size of a row's run, and both the number of runs and the rewrites of a row are
-// logarithmic in the store's size.
-RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule);
+// Returns runs of requests whose filters are so short of memory that merging them early saves many disk
+// reads.
+RunWindow pick_poorly_filtered_runs(std::span<const RunSummary> runs, uint64_t max_bytes);
+
+// Lazy tiering: returns the longest window of `runs` that satisfies `rule` and has at most `max_bytes`, or an
+// empty window. Each merge thus multiplies the size of a row's run, and both the number of runs and the
+// rewrites of a row are logarithmic in the store's size.
+RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& rule,
+                          uint64_t max_bytes = UINT64_MAX);
 
 // Less garbage than this is left to pick_compaction.
 constexpr uint64_t kMinIdleGarbageBytes = uint64_t{256} << 10;

@@ -133,8 +133,9 @@ std::optional<Value> DiskVersionedReader::read_cached(const RowKey& key, uint64_
     if (!chain.resolve_if_short(stored_key, kMaxWorkerChainLength, resolver)) return std::nullopt;
     if (resolver.is_complete()) return decode_value(resolver.get_value(value_storage_));
   }
-  // The cache has the latest value, which is that of the view's tables only if no buffer has written the key.
-  if (cache_ && !resolver.has_write()) {
+  // The cache has the latest value, which is that of the view's tables only if no buffer has written the key,
+  // and if it has not expired since.
+  if (cache_ && !resolver.has_write() && !has_item_expired(key.item, kLatestClock)) {
     if (const auto value = cache_->find_value(hash_keyed(stored_key), stored_key))
       return decode_value(*value);
   }

@@ -9,8 +9,8 @@ void prefetch_pages(std::span<const UpcomingRead> reads) {
       if (!run.may_contain_key(probe)) continue;
       const RunTable& entry = *run.find_table(probe.key);
       lookups.emplace_back(entry.table.get(), probe.key);
-      // A filter is rarely wrong, so the read will end here.
-      if (entry.filter) break;
+      // A whole filter is rarely wrong, so the read will end here.
+      if (entry.filter && entry.filter->get_word_count() == BloomFilter::kWordCount) break;
     }
   }
   if (lookups.size() < 2) return;

@@ -60,8 +60,9 @@ class ReadExecutor {
 
   StoreContext& context_;
   const std::function<void(std::vector<QueuedRead>&)> on_finished_;
+  // Scans wait for the disk, so a small budget limits the work of each in the first tier, not their threads.
   const std::array<Tier, 5> tiers_ = {{{context_.read_pool, 16, size_t{1} << 12},
-                                       {context_.scan_pool, 16, size_t{1} << 15},
+                                       {context_.scan_pool, 16, context_.budget.scan_thread_count << 12},
                                        {context_.long_scan_pool, 1, size_t{1} << 19},
                                        {context_.unlimited_scan_pool, 1, SIZE_MAX},
                                        {context_.page_pool, 1, SIZE_MAX}}};

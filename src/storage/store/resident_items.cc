@@ -22,7 +22,7 @@ std::shared_ptr<Table> find_loadable_table(const Version& version, size_t availa
 MemoryLookup find_item(const Version& version, const KeyProbe& probe) {
   // Shared by the stores of a worker, so that it stays in the processor's cache.
   thread_local ResidentTable::LookupBuffer buffer;
-  absl::InlinedVector<std::pair<const BloomFilter*, const ResidentTable*>, 32> candidates;
+  absl::InlinedVector<std::pair<const LoadedFilter*, const ResidentTable*>, 32> candidates;
   for (const Run& run : version.runs[kItemFamily]) {
     const RunTable* entry = run.find_table(probe.key);
     if (entry == nullptr) continue;

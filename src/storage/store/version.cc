@@ -32,11 +32,12 @@ KeyProbe::KeyProbe(Tree tree, std::string_view key, uint64_t hash)
       family(get_family(tree, key)),
       filter_hash(family == kStampedFamily ? hash_bytes(get_partition_prefix(key)) : hash) {}
 
-void Run::append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter) {
+void Run::append_table(std::shared_ptr<Table> table, std::shared_ptr<const LoadedFilter> filter) {
   stamp_clocks.add_range(table->get_info().stamp_clocks);
   tables.push_back({std::move(table), std::move(filter)});
   first_prefix = load_key_prefix(get_first_key());
   last_prefix = load_key_prefix(get_last_key());
+  table_prefixes.emplace_back(load_key_prefix(tables.back().table->get_info().first_key), last_prefix);
 }
 
 Run Run::replace_table(const Table& table, std::span<const RunTable> replacements) const {
@@ -57,7 +58,13 @@ uint64_t Run::get_size() const {
 const RunTable* Run::find_table(std::string_view key) const {
   const uint64_t prefix = load_key_prefix(key);
   if (prefix < first_prefix || prefix > last_prefix) return nullptr;
-  if (tables.size() == 1 && prefix != first_prefix && prefix != last_prefix) return &tables.front();
+  // A binary search without branches, whose outcomes would be random.
+  size_t index = 0;
+  for (size_t count = table_prefixes.size(); count > 1; count -= count / 2)
+    index += table_prefixes[index + count / 2 - 1].second < prefix ? count / 2 : 0;
+  const auto [table_first_prefix, table_last_prefix] = table_prefixes[index];
+  if (prefix < table_first_prefix) return nullptr;
+  if (prefix != table_first_prefix && prefix != table_last_prefix) return &tables[index];
   const auto entry = find_first_table(tables, key);
   return entry != tables.end() && entry->table->get_info().first_key <= key ? &*entry : nullptr;
 }
@@ -128,9 +135,7 @@ Manifest Version::make_manifest() const {
 Version Version::copy_without_filters() const {
   Version copy = *this;
   for (std::vector<Run>& family_runs : copy.runs) {
-    for (Run& run : family_runs) {
-      for (RunTable& entry : run.tables) entry.filter = nullptr;
-    }
+    for (Run& run : family_runs) run.release_filters();
   }
   return copy;
 }

@@ -24,7 +24,7 @@ struct KeyProbe {
 struct RunTable {
   std::shared_ptr<Table> table;
   // Null unless the store's StoreReadMode needs it and the filter fits the memory budget.
-  std::shared_ptr<const BloomFilter> filter;
+  std::shared_ptr<const LoadedFilter> filter;
 };
 
 // Tables with ascending, disjoint key ranges. It is never empty.
@@ -33,15 +33,24 @@ struct Run {
   // The load_key_prefix of the first and the last key, which exclude most keys without a cache miss.
   uint64_t first_prefix = 0;
   uint64_t last_prefix = 0;
+  // The same for each table.
+  std::vector<std::pair<uint64_t, uint64_t>> table_prefixes;
   // Covers those of the tables.
   ClockRange stamp_clocks;
   // Empty in a run of requests, which are never replaced.
   std::shared_ptr<const RunSample> sample = std::make_shared<const RunSample>();
+  // For a leader's requests: the probability that a new id passes its filters.
+  double reads_per_new_id = 0;
 
-  void append_table(std::shared_ptr<Table> table, std::shared_ptr<const BloomFilter> filter = nullptr);
+  // Identifies the run among those of a Version.
+  uint64_t get_id() const { return tables.front().table->get_info().file_id; }
+  void append_table(std::shared_ptr<Table> table, std::shared_ptr<const LoadedFilter> filter = nullptr);
   // Returns a copy in which `replacements`, which lie within its key range, stand for `table`. It may be
   // empty.
   Run replace_table(const Table& table, std::span<const RunTable> replacements) const;
+  void release_filters() {
+    for (RunTable& entry : tables) entry.filter = nullptr;
+  }
   std::string_view get_first_key() const { return tables.front().table->get_info().first_key; }
   std::string_view get_last_key() const { return tables.back().table->get_info().last_key; }
   uint64_t get_size() const;

@@ -7,16 +7,20 @@
 
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/store/expiry_filter.h"
+#include "storage/store/filter_assignment.h"
 #include "storage/store/foreign_rows.h"
 #include "storage/store/run_builder.h"
 
 namespace tideline {
 namespace {
 
-constexpr uint64_t kRequestFilterWeight = 32;
 // Runs of requests are concatenated only from this fraction of the memory budget, which a flush under load
 // exceeds. Smaller ones are merged first, so that a store does not collect tiny files.
 constexpr size_t kBudgetPerConcatenatedByte = 8192;
+// Once a store has this many small tables of requests, it merges further ones before it concatenates them.
+constexpr size_t kMaxSmallTableCount = 256;
+// Checkpoints wait while filters are loaded, so a new leader loads them in steps of this size.
+constexpr size_t kMaxFilterReadBytes = size_t{16} << 20;
 // Metadata has the open records of a shard, which can be as large as their transactions. It is needed only to
 // rewrite or send the manifest, so a larger one is read from the file then.
 constexpr size_t kMaxCachedMetadataBytes = size_t{256} << 10;
@@ -41,30 +45,34 @@ Version make_version(const Manifest& manifest,
   return version;
 }
 
-// Returns a measure of the filter bytes per read that they save. Every write tests the request tables whose
-// range contains its id, which is probably near the newest run. Time-ordered ids leave the others unread.
-uint64_t estimate_filter_cost(const Version& version, Family family, uint64_t run_size,
-                              const TableInfo& table) {
-  if (family != kRequestFamily) return run_size;
-  const Run& newest_run = version.runs[kRequestFamily].front();
-  const bool is_tested =
-      table.first_key <= newest_run.get_last_key() && newest_run.get_first_key() <= table.last_key;
-  return is_tested ? run_size / kRequestFilterWeight : run_size * kRequestFilterWeight;
-}
-
 // Appends runs of requests to older runs that end before them, which rewrites nothing. A request has at
 // most one row that has not expired, so their order is free. Neighboring runs of time-ordered ids overlap a
-// little, and so end up in two runs. The newest run stays apart, for estimate_filter_cost.
-void concatenate_disjoint_runs(std::vector<Run>& runs, uint64_t min_run_bytes) {
-  for (size_t index = runs.size(); index-- > 1;) {
-    const auto source = runs.begin() + static_cast<ptrdiff_t>(index);
-    if (source->get_size() < min_run_bytes) continue;
-    const auto destination = std::find_if(source + 1, runs.end(), [&](const Run& run) {
-      return run.get_last_key() < source->get_first_key() && run.get_size() >= min_run_bytes;
-    });
-    if (destination == runs.end()) continue;
-    for (const RunTable& entry : source->tables) destination->append_table(entry.table, entry.filter);
-    runs.erase(source);
+// little, and so end up in two runs. The newest run stays apart, for assign_filters.
+// Those of `merges` stay unchanged.
+void concatenate_disjoint_runs(std::vector<Run>& runs, const MergeClaims& merges,
+                               const MemoryBudget& budget) {
+  const auto is_small = [&](const RunTable& entry) {
+    return is_small_table(entry.table->get_info(), budget);
+  };
+  size_t small_table_count = 0;
+  for (const Run& run : runs) small_table_count += std::ranges::count_if(run.tables, is_small);
+  std::vector<bool> is_excluded = merges.mark_inputs(runs);
+  for (size_t index = 0; index < runs.size(); ++index) {
+    if (runs[index].get_size() < budget.total / kBudgetPerConcatenatedByte) is_excluded[index] = true;
+  }
+  for (size_t source = runs.size(); source-- > 1;) {
+    if (is_excluded[source] ||
+        (small_table_count > kMaxSmallTableCount && std::ranges::all_of(runs[source].tables, is_small)))
+      continue;
+    for (size_t destination = source + 1; destination < runs.size(); ++destination) {
+      if (is_excluded[destination] || runs[destination].get_last_key() >= runs[source].get_first_key())
+        continue;
+      for (const RunTable& entry : runs[source].tables)
+        runs[destination].append_table(entry.table, entry.filter);
+      runs.erase(runs.begin() + static_cast<ptrdiff_t>(source));
+      is_excluded.erase(is_excluded.begin() + static_cast<ptrdiff_t>(source));
+      break;
+    }
   }
 }
 
@@ -240,7 +248,10 @@ void VersionSet::install_snapshot(const Manifest& manifest,
   const std::lock_guard lock(commit_mutex_);
   Version version = make_version(manifest, get_table);
   ++snapshot_count_;
-  for (FamilyState& state : families_) state.planner.get_purge_schedule().record_change();
+  for (FamilyState& state : families_) {
+    state.planner.get_purge_schedule().record_change();
+    state.merges.forget_inputs();
+  }
   version.snapshot_index = manifest.index;
   reset_purges(manifest.purged_scope);
   // The sender's purges have not covered the log of this node.
@@ -300,12 +311,10 @@ std::pair<std::shared_ptr<const Version>, std::string> VersionSet::read_manifest
 }
 
 void VersionSet::commit_version(Version version) {
-  drop_expired_tables(version);
-  // A running compaction finds its inputs by their positions.
-  if (!families_[kRequestFamily].is_compacting) {
-    concatenate_disjoint_runs(version.runs[kRequestFamily],
-                              context_.budget.total / kBudgetPerConcatenatedByte);
-  }
+  // A table may have expired before any manifest has named it.
+  std::vector<std::shared_ptr<Table>> old_tables = drop_expired_tables(version);
+  if (const FamilyState& state = families_[kRequestFamily]; !state.is_rewriting)
+    concatenate_disjoint_runs(version.runs[kRequestFamily], state.merges, context_.budget);
   // The names of new tables must be durable before the manifest that refers to them.
   sync_directory(context_.file_system, directory_);
   {
@@ -323,17 +332,18 @@ void VersionSet::commit_version(Version version) {
     version.is_metadata_on_disk = true;
   }
   ensure_marker();
-  get_version()->visit_tables([](const auto& table) { table->set_obsolete(true); });
+  get_version()->visit_tables([&](const auto& table) { old_tables.push_back(table); });
+  for (const auto& table : old_tables) table->set_obsolete(true);
   version.visit_tables([](const auto& table) { table->set_obsolete(false); });
   std::erase_if(obsolete_files_, [](const auto& token) { return token.expired(); });
-  get_version()->visit_tables([this](const auto& table) {
+  for (const auto& table : std::exchange(old_tables, {})) {
     if (table->is_obsolete()) obsolete_files_.push_back(table->get_file_token());
-  });
+  }
   publish_version(std::move(version));
 }
 
 void VersionSet::publish_version(Version version) {
-  assign_filters(version);
+  update_filters(version);
   version.is_backlogged = false;
   for (const Family family : kFamilies) schedule_compaction(version, family);
   auto exchanged_version = std::make_shared<const Version>(std::move(version));
@@ -344,33 +354,17 @@ void VersionSet::publish_version(Version version) {
   on_published_(*get_version());
 }
 
-void VersionSet::assign_filters(Version& version) const {
+void VersionSet::update_filters(Version& version) {
   const StoreReadMode mode = read_mode_;
-  size_t available_bytes = context_.get_filter_share(mode);
-  std::vector<std::pair<uint64_t, RunTable*>> tables_by_cost;
-  for (const Family family : kFamilies) {
-    for (Run& run : version.runs[family]) {
-      const uint64_t run_size = run.get_size();
-      for (RunTable& entry : run.tables) {
-        if (family == kRequestFamily && mode != StoreReadMode::kAll) {
-          entry.filter = nullptr;
-          continue;
-        }
-        tables_by_cost.emplace_back(estimate_filter_cost(version, family, run_size, entry.table->get_info()),
-                                    &entry);
-      }
-    }
-  }
-  std::ranges::stable_sort(tables_by_cost, {}, &std::pair<uint64_t, RunTable*>::first);
-  for (const auto& [cost, entry] : tables_by_cost) {
-    const size_t size = entry->table->get_info().filter_size;
-    if (size > available_bytes) {
-      entry->filter = nullptr;
-      continue;
-    }
-    available_bytes -= size;
-    if (!entry->filter) entry->filter = entry->table->read_filter();
-  }
+  if (assign_filters(
+          version, mode,
+          {context_.get_filter_share(mode), context_.get_borrowable_filter_bytes(), kMaxFilterReadBytes}) ||
+      is_filter_load_queued_.exchange(true))
+    return;
+  context_.maintenance_pool.post_task([this] {
+    is_filter_load_queued_ = false;
+    refresh_version();
+  });
 }
 
 }  // namespace tideline

@@ -9,6 +9,7 @@
 #include "storage/buffer/write_buffer.h"
 #include "storage/store/compaction_planner.h"
 #include "storage/store/compaction_space.h"
+#include "storage/store/merge_claims.h"
 #include "storage/store/purge.h"
 #include "storage/store/version.h"
 #include "storage/table/table_writer.h"
@@ -66,12 +67,14 @@ class VersionSet {
   using Clock = std::chrono::steady_clock;
   static constexpr std::chrono::seconds kMinExpiryRetryDelay{5};
 
-  // The compactions of one family, of which one runs at a time. The fields that are not atomic need
+  // The compactions of one family: merges, or one expiry, or one purge. The fields that are not atomic need
   // commit_mutex_.
   struct FamilyState {
     CompactionPlanner planner;
-    // A merge or an expiry is queued or running, or a purge is running.
-    bool is_compacting = false;
+    MergeClaims merges;
+    // An expiry or a purge is running.
+    bool is_rewriting = false;
+    bool is_expiry_queued = false;
     bool is_purge_queued = false;
     // A kTieringMerge is due, so a running purge or expiry yields.
     std::atomic<bool> is_merge_due = false;
@@ -89,9 +92,11 @@ class VersionSet {
 
   // version_set_compaction.cc defines this group. The first two need commit_mutex_.
   void schedule_compaction(Version& version, Family family);
-  CompactionPlan plan_compaction(const Version& version, Family family, CompactionSpace& space);
+  // Plans for the runs that a merge of `size` may take.
+  CompactionPlan plan_compaction(const Version& version, Family family, CompactionSpace& space,
+                                 MergeSize size = kLargeMerge);
   GarbageSummary summarize_garbage(const Version& version, Family family) const;
-  void merge_family(Family family);
+  void merge_family(Family family, MergeSize size);
   void purge_family(Family family);
   // Also drops the foreign rows. Commits nothing if snapshot_count_ is no longer `snapshot_count`.
   TableRewrite rewrite_table(Family family, uint64_t snapshot_count, const Table& table, RowCursor& live_rows,
@@ -100,8 +105,8 @@ class VersionSet {
   // version_set_expiry.cc defines this group. All but the first need commit_mutex_.
   // Rewrites the tables with overdue data or foreign rows, one at a time.
   void expire_family(Family family);
-  // Removes the tables whose rows have all expired, without reading them.
-  void drop_expired_tables(Version& version);
+  // Removes the tables whose rows have all expired, without reading them, and returns them.
+  std::vector<std::shared_ptr<Table>> drop_expired_tables(Version& version);
   TableList list_expiring_tables(const Version& version, Family family) const;
   PurgeScope get_purged_table_scope() const;
 
@@ -115,7 +120,7 @@ class VersionSet {
   absl::Cord encode_complete_manifest(const Version& version) const;
   void commit_version(Version version);
   void publish_version(Version version);
-  void assign_filters(Version& version) const;
+  void update_filters(Version& version);
 
   StoreContext& context_;
   const Path directory_;
@@ -133,6 +138,7 @@ class VersionSet {
   // Held from reading the current Version until its successor is published.
   mutable std::mutex commit_mutex_;
   bool has_marker_ = false;
+  std::atomic<bool> is_filter_load_queued_ = false;
   std::array<FamilyState, kFamilyCount> families_;
   // Table::get_file_token of the obsolete tables whose files may still exist.
   using FileTokens = std::vector<std::weak_ptr<const void>>;

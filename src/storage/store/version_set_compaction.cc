@@ -30,6 +30,17 @@ bool copy_rows(auto& rows, RunWriter& writer, CompactionSpace& space, const auto
   return true;
 }
 
+std::span<const Run> select_runs(std::span<const Run> runs, const RunWindow& window) {
+  return runs.subspan(window.first_index, window.run_count);
+}
+
+MergeSize classify_merge(std::span<const Run> inputs, const MemoryBudget& budget) {
+  uint64_t input_bytes = 0;
+  for (const Run& run : inputs) input_bytes += run.get_size();
+  return *std::ranges::find_if(
+      kMergeSizes, [&](MergeSize size) { return input_bytes <= get_max_merge_bytes(size, budget); });
+}
+
 }  // namespace
 
 VersionSet::~VersionSet() {
@@ -42,40 +53,57 @@ void VersionSet::schedule_compaction(Version& version, Family family) {
   state.planner.get_purge_schedule().request_purge(version.horizons->purge);
   // The compaction plans again when it starts.
   CompactionSpace space(context_, directory_, manifest_bytes_);
-  const CompactionPlan plan = plan_compaction(version, family, space);
-  const auto overdue_count = static_cast<ptrdiff_t>(plan.window.overdue_run_count);
-  context_.compaction_pacer.add_overdue_runs(overdue_count -
-                                             std::exchange(state.overdue_run_count, overdue_count));
-  version.is_backlogged |= overdue_count > 0 && plan.window.run_count >= kBackloggedRunCount;
+  const std::vector<Run>& runs = version.runs[family];
+  const size_t running_size = state.merges.find_smallest_size();
+  const CompactionPlan plan = running_size == kSmallMerge
+                                  ? CompactionPlan()
+                                  : plan_compaction(version, family, space, kMergeSizes[running_size - 1]);
   state.is_merge_due = plan.kind == CompactionPlan::Kind::kTieringMerge;
-  const auto post_job = [&](const PoolHandle& pool, void (VersionSet::*job)(Family)) {
+  const auto post_job = [&](const PoolHandle& pool, std::function<void()> job) {
     ++context_.unfinished_table_job_count;
-    pool.post_task([this, family, job] {
-      (this->*job)(family);
+    pool.post_task([this, job = std::move(job)] {
+      job();
       --context_.unfinished_table_job_count;
     });
   };
+  if (plan.is_merge() && !state.is_rewriting) {
+    const MergeSize size = classify_merge(select_runs(runs, plan.window), context_.budget);
+    state.merges.claim_runs(size, runs, plan.window);
+    post_job(context_.compaction_pools[size], [this, family, size] { merge_family(family, size); });
+  }
+  const RunWindow window =
+      std::ranges::max(plan.window, state.merges.find_latest_merge(runs), {}, &RunWindow::overdue_run_count);
+  const auto overdue_count = static_cast<ptrdiff_t>(window.overdue_run_count);
+  context_.compaction_pacer.add_overdue_runs(overdue_count -
+                                             std::exchange(state.overdue_run_count, overdue_count));
+  version.is_backlogged |= overdue_count > 0 && window.run_count >= kBackloggedRunCount;
   const bool needs_expiry =
       state.expired_scope < version.horizons->purge || !list_expiring_tables(version, family).empty();
   state.is_expiry_due = needs_expiry && Clock::now() >= state.next_expiry_time;
   if (needs_expiry || version.purged_scope < version.horizons->purge) has_deferred_compaction_ = true;
-  if (state.is_compacting) return;
-  if (plan.is_merge() || state.is_expiry_due) {
-    state.is_compacting = true;
-    post_job(context_.compaction_pool,
-             plan.is_merge() ? &VersionSet::merge_family : &VersionSet::expire_family);
+  if (state.is_rewriting || !state.merges.is_empty()) return;
+  if (state.is_expiry_due) {
+    if (!std::exchange(state.is_expiry_queued, true))
+      post_job(context_.compaction_pools[kMediumMerge], [this, family] { expire_family(family); });
   } else if (plan.kind == CompactionPlan::Kind::kPurge && !std::exchange(state.is_purge_queued, true)) {
-    post_job(context_.purge_pool, &VersionSet::purge_family);
+    post_job(context_.purge_pool, [this, family] { purge_family(family); });
   }
 }
 
-CompactionPlan VersionSet::plan_compaction(const Version& version, Family family, CompactionSpace& space) {
-  FamilySummary summary{.garbage = summarize_garbage(version, family),
-                        .is_serving = read_mode_ != StoreReadMode::kNone};
-  for (const Run& run : version.runs[family])
-    summary.runs.push_back({run.get_size(), run.get_first_key(), run.get_last_key()});
+CompactionPlan VersionSet::plan_compaction(const Version& version, Family family, CompactionSpace& space,
+                                           MergeSize size) {
+  const std::vector<Run>& runs = version.runs[family];
+  const RunWindow available = families_[family].merges.find_available_runs(size, runs);
+  FamilySummary summary{
+      .garbage = summarize_garbage(version, family),
+      .is_serving = read_mode_ != StoreReadMode::kNone,
+      .has_older_runs = available.first_index + available.run_count < runs.size(),
+      .max_merge_bytes = get_max_merge_bytes(families_[family].merges.find_max_size(size), context_.budget)};
+  for (const Run& run : select_runs(runs, available))
+    summary.runs.push_back({run.get_size(), run.get_first_key(), run.get_last_key(), run.reads_per_new_id});
   CompactionPlan plan = families_[family].planner.plan_compaction(
       summary, Clock::now(), [&](uint64_t output_bytes) { return space.try_reserve_output(output_bytes); });
+  plan.window.first_index += available.first_index;
   if (plan.lacks_space) has_deferred_compaction_ = true;
   return plan;
 }
@@ -97,19 +125,33 @@ GarbageSummary VersionSet::summarize_garbage(const Version& version, Family fami
   return summary;
 }
 
-void VersionSet::merge_family(Family family) {
+void VersionSet::merge_family(Family family, MergeSize size) {
   FamilyState& state = families_[family];
   std::unique_lock lock(commit_mutex_);
-  std::vector<Run> initial_runs = get_version()->runs[family];
   CompactionSpace space(context_, directory_, manifest_bytes_);
-  const CompactionPlan plan = plan_compaction(*get_version(), family, space);
-  const RunWindow window = plan.is_merge() ? plan.window : RunWindow();
+  const CompactionPlan plan = plan_compaction(*get_version(), family, space, size);
+  if (!plan.is_merge() || plan.window.run_count == 0 ||
+      classify_merge(select_runs(get_version()->runs[family], plan.window), context_.budget) > size) {
+    space.release_reservation();
+    state.merges.release_claim(size);
+    return publish_version(*get_version());
+  }
+  const RunWindow window = plan.window;
+  // A long merge must not keep the newer runs, which smaller merges replace, nor filters that are resized.
+  std::vector<Run> initial_runs = get_version()->runs[family];
+  state.merges.claim_runs(size, initial_runs, window);
+  if (state.merges.find_max_size(size) != kLargeMerge) ++context_.counters.concurrent_merge_count;
+  const bool has_all_runs = window.run_count == initial_runs.size();
+  initial_runs.erase(initial_runs.begin(), initial_runs.begin() + static_cast<ptrdiff_t>(window.first_index));
+  for (Run& run :
+       std::span(initial_runs).first(family == kRequestFamily ? initial_runs.size() : window.run_count))
+    run.release_filters();
   const uint64_t initial_snapshot_count = snapshot_count_;
   const std::shared_ptr<const Horizons> horizons = get_version()->horizons;
   const std::shared_ptr<const StoreOwnership> ownership = get_version()->ownership;
   lock.unlock();
-  const auto inputs = std::span(initial_runs).subspan(window.first_index, window.run_count);
-  const auto older_runs = std::span(initial_runs).subspan(window.first_index + window.run_count);
+  const auto inputs = std::span(initial_runs).first(window.run_count);
+  const auto older_runs = std::span(initial_runs).subspan(window.run_count);
   const Clock::time_point start_time = Clock::now();
   CursorList cursors;
   uint64_t input_bytes = 0;
@@ -122,7 +164,7 @@ void VersionSet::merge_family(Family family) {
   if (MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
       !copy_rows(rows, builder.get_writer(), space, [&] { builder.add_row(rows); })) {
     lock.lock();
-    state.is_compacting = false;
+    state.merges.release_claim(size);
     if (space.has_exceeded_estimate()) {
       state.planner.record_overflow(window, input_bytes, space.get_written_bytes() + kSpaceCheckIntervalBytes,
                                     start_time, Clock::now());
@@ -136,26 +178,27 @@ void VersionSet::merge_family(Family family) {
   // Most reads for the sample precede the commit, so that they delay no checkpoint.
   lock.lock();
   std::vector<Run> checked_runs = get_version()->runs[family];
-  // Without a snapshot, runs have only been added at the front.
-  checked_runs.resize(snapshot_count_ == initial_snapshot_count
-                          ? checked_runs.size() - inputs.size() - older_runs.size()
-                          : 0);
+  checked_runs.resize(state.merges.find_inputs(size, checked_runs).first_index);
   lock.unlock();
   update_sample_from_disk(output, checked_runs);
 
   lock.lock();
-  state.is_compacting = false;
   Version version = *get_version();
-  if (inputs.empty() || snapshot_count_ != initial_snapshot_count) {
+  std::vector<Run>& runs = version.runs[family];
+  const auto first_input =
+      runs.begin() + static_cast<ptrdiff_t>(state.merges.find_inputs(size, runs).first_index);
+  state.merges.release_claim(size);
+  if (snapshot_count_ != initial_snapshot_count) {
     for (const RunTable& entry : output.tables) entry.table->set_obsolete(true);
     return publish_version(std::move(version));
   }
-  std::vector<Run>& runs = version.runs[family];
-  const auto inputs_end = runs.end() - std::ssize(older_runs);
-  const auto position = runs.erase(inputs_end - std::ssize(inputs), inputs_end);
-  update_sample_from_disk(output, {runs.begin(), position - std::ssize(checked_runs)});
+  const auto position = runs.erase(first_input, first_input + std::ssize(inputs));
+  for (const Run& run : std::span(runs.begin(), position)) {
+    if (std::ranges::count(checked_runs, run.get_id(), &Run::get_id) == 0)
+      update_sample_from_disk(output, {&run, 1});
+  }
   if (!output.tables.empty()) runs.insert(position, output);
-  if (inputs.size() == initial_runs.size()) state.skipped_tombstone_count = 0;
+  if (has_all_runs) state.skipped_tombstone_count = 0;
   commit_version(std::move(version));
   ++context_.counters.compaction_count;
 }
@@ -167,9 +210,9 @@ void VersionSet::purge_family(Family family) {
   CompactionSpace space(context_, directory_, manifest_bytes_);
   const CompactionPlan plan = plan_compaction(*get_version(), family, space);
   space.release_reservation();
-  if (state.is_compacting) return;
+  if (state.is_rewriting || !state.merges.is_empty()) return;
   if (plan.kind != CompactionPlan::Kind::kPurge) return publish_version(*get_version());
-  state.is_compacting = true;
+  state.is_rewriting = true;
   state.planner.get_purge_schedule().record_start();
   std::vector<Run> initial_runs = get_version()->runs[family];
   const uint64_t initial_snapshot_count = snapshot_count_;
@@ -188,7 +231,7 @@ void VersionSet::purge_family(Family family) {
       {std::bind_front(&VersionSet::rewrite_table, this, family, initial_snapshot_count), should_continue});
 
   lock.lock();
-  state.is_compacting = false;
+  state.is_rewriting = false;
   state.planner.get_purge_schedule().record_end(result.outcome, start_time, Clock::now());
   if (plan.purge.is_exhaustive && !result.outcome.next_key && !result.outcome.has_kept_tombstones)
     state.skipped_tombstone_count = 0;

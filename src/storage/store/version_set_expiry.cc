@@ -5,21 +5,29 @@
 
 namespace tideline {
 
-void VersionSet::drop_expired_tables(Version& version) {
+std::vector<std::shared_ptr<Table>> VersionSet::drop_expired_tables(Version& version) {
+  std::vector<std::shared_ptr<Table>> dropped_tables;
   for (const Family family : kFamilies) {
-    // A running compaction finds its inputs by their positions.
-    if (families_[family].is_compacting || version.horizons->clock == 0) continue;
-    for (Run& run : version.runs[family]) {
+    // A purge finds its runs by their positions.
+    if (families_[family].is_rewriting || version.horizons->clock == 0) continue;
+    const std::vector<bool> is_merge_input = families_[family].merges.mark_inputs(version.runs[family]);
+    for (size_t index = 0; index < is_merge_input.size(); ++index) {
+      if (is_merge_input[index]) continue;
+      Run& run = version.runs[family][index];
       Run remainder{.sample = run.sample};
       for (const RunTable& entry : run.tables) {
-        if (entry.table->get_info().classify_expiry(*version.horizons) != TableExpiry::kAllRows)
+        if (entry.table->get_info().classify_expiry(*version.horizons) == TableExpiry::kAllRows) {
+          dropped_tables.push_back(entry.table);
+        } else {
           remainder.append_table(entry.table, entry.filter);
+        }
       }
-      context_.counters.expired_table_count += run.tables.size() - remainder.tables.size();
       run = std::move(remainder);
     }
     std::erase_if(version.runs[family], [](const Run& run) { return run.tables.empty(); });
   }
+  context_.counters.expired_table_count += dropped_tables.size();
+  return dropped_tables;
 }
 
 TableList VersionSet::list_expiring_tables(const Version& version, Family family) const {
@@ -41,6 +49,10 @@ TableList VersionSet::list_expiring_tables(const Version& version, Family family
 void VersionSet::expire_family(Family family) {
   FamilyState& state = families_[family];
   std::unique_lock lock(commit_mutex_);
+  state.is_expiry_queued = false;
+  // The end of that compaction queues the expiry again.
+  if (state.is_rewriting || !state.merges.is_empty()) return;
+  state.is_rewriting = true;
   const std::shared_ptr<const Horizons> horizons = get_version()->horizons;
   // The current Version keeps each of them until it is rewritten, unless a snapshot replaces all.
   std::vector<std::weak_ptr<const Table>> tables;
@@ -65,7 +77,7 @@ void VersionSet::expire_family(Family family) {
   }
 
   lock.lock();
-  state.is_compacting = false;
+  state.is_rewriting = false;
   if (lacks_space) {
     const Clock::time_point now = Clock::now();
     state.next_expiry_time = now + kMinExpiryRetryDelay + PurgeSchedule::kBackoffFactor * (now - start_time);

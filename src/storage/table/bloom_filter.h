@@ -12,16 +12,15 @@
 
 namespace tideline {
 
-// A split-block Bloom filter of 64-bit hashes. A look-up reads one cache line, which can be prefetched.
+// Builds a split-block Bloom filter of 64-bit hashes. LoadedFilter looks them up.
 class BloomFilter {
  public:
+  static constexpr size_t kWordCount = 8;
+  static constexpr size_t kBlockBytes = kWordCount * sizeof(uint32_t);
+
   BloomFilter(std::span<const uint64_t> hashes, size_t bits_per_hash)
       : blocks_(hashes.size() * bits_per_hash / (8 * sizeof(Block)) + 1) {
     run_with_wide_instructions([&] { add_hashes(hashes); });
-  }
-  // `bytes` satisfies is_valid_size.
-  explicit BloomFilter(std::string_view bytes) : blocks_(bytes.size() / sizeof(Block)) {
-    std::memcpy(blocks_.data(), bytes.data(), bytes.size());
   }
 
   static bool is_valid_size(size_t size) { return size > 0 && size % sizeof(Block) == 0; }
@@ -29,28 +28,22 @@ class BloomFilter {
     return {reinterpret_cast<const char*>(blocks_.data()), blocks_.size() * sizeof(Block)};
   }
 
-  void prefetch_hash(uint64_t hash) const { prefetch_memory(&blocks_[get_block_index(hash)]); }
-  bool may_contain_hash(uint64_t hash) const {
-    const Block& block = blocks_[get_block_index(hash)];
-    uint32_t missing_bits = 0;
-#pragma GCC unroll 8
-    for (size_t word = 0; word < kWordCount; ++word)
-      missing_bits |= get_mask(hash, word) & ~block.words[word];
-    return missing_bits == 0;
+  // A hash is present if each word of its block has the bit of its mask.
+  static uint32_t get_block_index(uint64_t hash, uint64_t block_count) {
+    return ((hash >> 32) * block_count) >> 32;
   }
-
- private:
-  static constexpr size_t kWordCount = 8;
-  struct alignas(32) Block {
-    std::array<uint32_t, kWordCount> words;
-  };
-
-  size_t get_block_index(uint64_t hash) const { return ((hash >> 32) * blocks_.size()) >> 32; }
-  // Each word's bit comes from five bits of the remixed hash.
-  static uint64_t remix_hash(uint64_t hash) { return hash * 0x9E3779B97F4A7C15 >> 24; }
   static uint32_t get_mask(uint64_t hash, size_t word) {
     return uint32_t{1} << (remix_hash(hash) >> 5 * word & 31);
   }
+
+ private:
+  struct alignas(kBlockBytes) Block {
+    std::array<uint32_t, kWordCount> words;
+  };
+
+  Block& get_block(uint64_t hash) { return blocks_[get_block_index(hash, blocks_.size())]; }
+  // Each word's bit comes from five bits of the remixed hash.
+  static uint64_t remix_hash(uint64_t hash) { return hash * 0x9E3779B97F4A7C15 >> 24; }
 
   // Computes get_mask for all words of a block at once.
   void add_hashes(std::span<const uint64_t> hashes) {
@@ -58,10 +51,11 @@ class BloomFilter {
     constexpr WordVector kShifts = {0, 5, 10, 15, 0, 5, 10, 15};
     constexpr size_t kPrefetchDistance = 16;
     for (size_t index = 0; index < hashes.size(); ++index) {
-      if (index + kPrefetchDistance < hashes.size()) prefetch_hash(hashes[index + kPrefetchDistance]);
+      if (index + kPrefetchDistance < hashes.size())
+        prefetch_memory(&get_block(hashes[index + kPrefetchDistance]));
       const auto low = static_cast<uint32_t>(remix_hash(hashes[index]));
       const auto high = static_cast<uint32_t>(remix_hash(hashes[index]) >> 20);
-      Block& block = blocks_[get_block_index(hashes[index])];
+      Block& block = get_block(hashes[index]);
       WordVector words;
       std::memcpy(&words, &block, sizeof(words));
       words |= 1U << (WordVector{low, low, low, low, high, high, high, high} >> kShifts & 31U);

@@ -41,7 +41,9 @@ size_t ResidentTable::estimate_memory_bytes(const TableInfo& info) {
 }
 
 ResidentTable::ResidentTable(StoreContext& context, const TableFile& file, const TableInfo& info)
-    : context_(context), filter_(file.read_filter_bytes(info.filter_size)) {
+    : context_(context),
+      filter_(context.block_pool, context.counters.resident_table_bytes,
+              file.read_filter_bytes(info.filter_size), BloomFilter::kWordCount) {
   const uint64_t pages_end = file.get_page_bytes();
   for (PageSource source(file, kAllKeys, /*is_sequential=*/true); source.advance_page();) {
     context.stop_signal.throw_if_stopped();
@@ -59,8 +61,8 @@ ResidentTable::ResidentTable(StoreContext& context, const TableFile& file, const
   }
   prefixes_.shrink_to_fit();
   pages_.shrink_to_fit();
-  memory_bytes_ = sizeof(*this) + filter_.get_bytes().size() + blocks_.size() * BlockPool::kBlockBytes +
-                  last_block_.size() + pages_.size() * (sizeof(Page) + sizeof(uint64_t));
+  memory_bytes_ = sizeof(*this) + blocks_.size() * BlockPool::kBlockBytes + last_block_.size() +
+                  pages_.size() * (sizeof(Page) + sizeof(uint64_t));
   for (const Page& page : pages_) memory_bytes_ += page.separator.size();
   context_.counters.resident_table_bytes += memory_bytes_;
 }

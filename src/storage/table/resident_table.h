@@ -2,8 +2,8 @@
 // journal/decisions/resident-tables.md explains the design.
 #pragma once
 
-#include "storage/table/bloom_filter.h"
 #include "storage/table/column_page.h"
+#include "storage/table/loaded_filter.h"
 #include "storage/table/manifest.h"
 #include "storage/table/row_page.h"
 #include "storage/table/table_file.h"
@@ -39,7 +39,7 @@ class ResidentTable {
   ResidentTable& operator=(const ResidentTable&) = delete;
   ~ResidentTable();
 
-  const BloomFilter& get_filter() const { return filter_; }
+  const LoadedFilter& get_filter() const { return filter_; }
   // The value is valid until the next use of `buffer`.
   MemoryLookup find_value(std::string_view key, LookupBuffer& buffer) const;
 
@@ -62,7 +62,7 @@ class ResidentTable {
   const Page& find_page(std::string_view key) const;
 
   StoreContext& context_;
-  const BloomFilter filter_;
+  const LoadedFilter filter_;
   // For each of pages_, the load_key_prefix of its separator.
   std::vector<uint64_t> prefixes_;
   std::vector<Page> pages_;
@@ -71,6 +71,7 @@ class ResidentTable {
   std::vector<std::unique_ptr<char, BlockDeleter>> blocks_;
   std::string last_block_;
   std::span<char> free_bytes_;
+  // Without the filter, which counts itself.
   size_t memory_bytes_ = 0;
 };
 

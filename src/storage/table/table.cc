@@ -22,47 +22,31 @@ Table::Table(StoreContext& context, const Path& directory, TableInfo info)
 }
 
 Table::~Table() {
-  if (file_) {
-    --context_.counters.open_table_count;
-    context_.counters.open_table_bytes -= file_->get_memory_bytes();
-  }
+  std::shared_ptr<const TableFile> file = context_.open_tables.remove_file(open_file_);
   context_.counters.table_bytes -= info_.size;
   // The last reference may be a worker's, which must not wait for the disk.
   if (resident_table_owner_) context_.release_in_background(std::move(resident_table_owner_));
   if (is_obsolete_) {
     context_.removal_pool.post_task(
-        [path = path_, file = std::move(file_), token = file_token_] { remove_file_gradually(path); });
+        [path = path_, file = std::move(file), token = file_token_] { remove_file_gradually(path); });
   }
 }
 
 std::shared_ptr<const TableFile> Table::open_file(bool should_keep_open) const {
   const std::lock_guard lock(mutex_);
-  if (file_) return file_;
-  StoreCounters& counters = context_.counters;
-  should_keep_open = should_keep_open && counters.open_table_count < context_.max_open_table_count;
-  // Resident indexes may take half of the budget. Each saves one of the two reads of a look-up.
-  const size_t index_budget = should_keep_open ? context_.budget.open_tables / 2 : 0;
+  OpenTableCache& cache = context_.open_tables;
+  if (std::shared_ptr<const TableFile> file = open_file_.get_file()) return file;
   auto file = std::make_shared<TableFile>(
-      context_, path_, index_budget - std::min(counters.open_table_bytes.load(), index_budget),
-      info_.table_id);
-  if (should_keep_open &&
-      counters.open_table_bytes + file->get_memory_bytes() <= context_.budget.open_tables) {
-    counters.open_table_bytes += file->get_memory_bytes();
-    ++counters.open_table_count;
-    file_ = file;
-  } else {
+      context_, path_, should_keep_open ? cache.get_available_index_bytes() : 0, info_.table_id);
+  if (!should_keep_open || !cache.add_file(open_file_, file, file->get_memory_bytes()))
     file->close_descriptor();
-  }
   return file;
 }
 
-std::shared_ptr<const BloomFilter> Table::read_filter() const {
-  const std::string bytes = open_file(/*should_keep_open=*/false)->read_filter_bytes(info_.filter_size);
-  context_.counters.filter_bytes += info_.filter_size;
-  return {new BloomFilter(bytes), [&total_bytes = context_.counters.filter_bytes](const BloomFilter* filter) {
-            total_bytes -= filter->get_bytes().size();
-            delete filter;
-          }};
+std::shared_ptr<const LoadedFilter> Table::read_filter(size_t word_count) const {
+  return std::make_shared<const LoadedFilter>(
+      context_.block_pool, context_.counters.filter_bytes,
+      open_file(/*should_keep_open=*/false)->read_filter_bytes(info_.filter_size), word_count);
 }
 
 void Table::load_resident_table() {

@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "storage/table/bloom_filter.h"
+#include "storage/table/loaded_filter.h"
 #include "storage/table/manifest.h"
 #include "storage/table/table_file.h"
 
@@ -33,9 +33,10 @@ class Table : public std::enable_shared_from_this<Table> {
   // It expires once the table is destroyed and, if that was obsolete, its file is gone.
   std::weak_ptr<const void> get_file_token() const { return file_token_; }
 
-  // With `should_keep_open`, the file stays open for later calls if the node's limits permit.
+  // With `should_keep_open`, the file stays open for later calls, until the node needs its memory or its
+  // descriptor for a table that was used more recently.
   std::shared_ptr<const TableFile> open_file(bool should_keep_open) const;
-  std::shared_ptr<const BloomFilter> read_filter() const;
+  std::shared_ptr<const LoadedFilter> read_filter(size_t word_count = BloomFilter::kWordCount) const;
   // Reads the whole file from the disk, and throws corruption unless it matches its checksum. Passes the size
   // of each read to `on_read`.
   void verify_checksum(absl::FunctionRef<void(size_t)> on_read) const;
@@ -55,8 +56,9 @@ class Table : public std::enable_shared_from_this<Table> {
   std::shared_ptr<const ResidentTable> resident_table_owner_;
   std::atomic<const ResidentTable*> resident_table_ = nullptr;
   const std::shared_ptr<const void> file_token_ = std::make_shared<char>();
+  // Held while the file is opened.
   mutable std::mutex mutex_;
-  mutable std::shared_ptr<const TableFile> file_;
+  mutable OpenTableCache::Slot open_file_;
 };
 
 }  // namespace tideline

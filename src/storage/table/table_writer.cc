@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <climits>
 #include <deque>
 #include <optional>
 #include <thread>
@@ -10,6 +11,7 @@
 #include "model/limits.h"
 #include "storage/io/checksum.h"
 #include "storage/io/processor_yield.h"
+#include "storage/table/bloom_filter.h"
 #include "storage/table/page_builder.h"
 
 namespace tideline {
@@ -23,6 +25,11 @@ constexpr size_t kWriteBytes = size_t{128} << 10;
 // A new request id is tested against every run, so that family needs the lower false-positive rate.
 constexpr std::array<size_t, kFamilyCount> kFilterBitsPerHash = {10, 16, 10};
 static_assert(ItemSummary::kMaxIntervalCount * 2 * (kMaxItemBytes + kMaxVarintBytes) < kMaxItemSummaryBytes);
+
+size_t get_max_row_bytes(const MemoryBudget& budget) {
+  return std::min(kMaxTableRowBytes, budget.total / 16);
+}
+size_t get_max_hash_count(const MemoryBudget& budget) { return budget.total / 2048; }
 
 // The file under a table. It computes the file's checksum, and writes at a steady pace.
 class TableOutput {
@@ -139,6 +146,11 @@ class IndexBuilder {
 
 }  // namespace
 
+bool is_small_table(const TableInfo& info, const MemoryBudget& budget) {
+  return 2 * info.size < std::min(kMaxTableFileBytes, get_max_row_bytes(budget)) &&
+         2 * info.filter_size * CHAR_BIT < get_max_hash_count(budget) * kFilterBitsPerHash[kRequestFamily];
+}
+
 class RunWriter::TableWriter {
  public:
   // `hashes` is temporary memory.
@@ -158,9 +170,8 @@ class RunWriter::TableWriter {
   uint64_t get_size() const { return output_.get_size(); }
   // Also bounds the memory of the filter's hashes.
   bool is_full() const {
-    return get_size() >= kMaxTableFileBytes ||
-           row_bytes_ >= std::min(kMaxTableRowBytes, context_.budget.total / 16) ||
-           hashes_.size() >= context_.budget.total / 2048;
+    return get_size() >= kMaxTableFileBytes || row_bytes_ >= get_max_row_bytes(context_.budget) ||
+           hashes_.size() >= get_max_hash_count(context_.budget);
   }
 
   void add_row(std::string_view key, std::string_view value) {

@@ -14,6 +14,9 @@ struct RunWriteOptions {
   std::shared_ptr<const Horizons> horizons = std::make_shared<const Horizons>();
 };
 
+// True if the table, which has requests, is below half of the size at which a RunWriter ends one.
+bool is_small_table(const TableInfo& info, const MemoryBudget& budget);
+
 // Writes rows to new tables of bounded size. A thread may have one writer of each family at a time.
 class RunWriter {
  public:

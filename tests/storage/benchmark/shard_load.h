@@ -122,7 +122,7 @@ class ShardLoad {
   }
   bool is_summing() const { return is_summing_; }
 
-  // Returns false while the store is backlogged.
+  // Returns false while the store is backlogged, or too many reads are pending.
   bool poll_store() {
     if (store_.is_checkpoint_due()) start_checkpoint();
     store_.poll_events(events_);
@@ -134,13 +134,14 @@ class ShardLoad {
       result.id == kSumId ? continue_sum(result.page) : record_latency(result.id);
     }
     results_.clear();
-    return !store_.is_backlogged();
+    return !store_.is_backlogged() && pending_read_count_ < kMaxPendingReadCount;
   }
 
   Totals totals;
 
  private:
   static constexpr size_t kLogBytesPerWrite = 70;
+  static constexpr size_t kMaxPendingReadCount = 512;
   static constexpr ReadId kSumId = 1;
   // The age of the clock of a local read, in calls of apply_work.
   static constexpr size_t kStalenessTickCount = 300;
@@ -248,8 +249,12 @@ class ShardLoad {
   }
 
   // The id of a read is its start time, and a serial number.
-  ReadId make_read_id() { return get_time_us() << 12 | (++serial_number_ & 0xFFF); }
+  ReadId make_read_id() {
+    ++pending_read_count_;
+    return get_time_us() << 12 | (++serial_number_ & 0xFFF);
+  }
   void record_latency(ReadId id) {
+    --pending_read_count_;
     totals.read_latencies_ms.push_back(static_cast<float>(get_time_us() - (id >> 12)) / 1000);
   }
 
@@ -315,6 +320,7 @@ class ShardLoad {
   std::vector<std::pair<std::string, bool>> local_reads_;
   std::deque<uint64_t> recent_clocks_;
   uint64_t serial_number_ = 0;
+  size_t pending_read_count_ = 0;
   bool is_summing_ = false;
   std::vector<StoreEvent> events_;
   std::vector<VersionedResult> results_;

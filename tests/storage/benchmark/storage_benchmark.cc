@@ -12,6 +12,7 @@
 
 #include "shard_load.h"
 #include "storage/io/file_system.h"
+#include "storage/io/thread_pool.h"
 
 namespace tideline {
 namespace {
@@ -29,6 +30,7 @@ struct Options {
   int interval_count = 3;
   bool has_sum = false;
   bool has_takeover = false;
+  bool evicts_tables = false;
   LoadOptions load;
   StorageOptions storage;
 };
@@ -51,7 +53,7 @@ class Benchmark {
         config_{
             {options.directory, "benchmark", &topology_, 0}, options.storage, kWorkerCount, [](uint16_t) {}} {
     for (size_t shard = 0; shard < options.replica_count; ++shard) {
-      const bool is_leader = shard < options.replica_count / 3;
+      const bool is_leader = shard < (options.replica_count + 2) / 3;
       topology_.shards.push_back(
           {is_leader ? std::array<NodeId, 3>{0, 1, 2} : std::array<NodeId, 3>{1, 0, 2}});
     }
@@ -77,6 +79,10 @@ class Benchmark {
     fmt::print("load: {:.0f} rows/s on this node\n", read_totals()["rows"] / get_seconds_since(start_time));
     flush_buffers();
     if (options_.has_takeover) take_over_shards();
+    const std::jthread evictor([this](const std::stop_token& stop_token) {
+      while (options_.evicts_tables && sleep_unless_stopped(stop_token, std::chrono::milliseconds(500)))
+        evict_tables();
+    });
     Totals before = read_totals();
     for (int interval = 0; interval < options_.interval_count; ++interval) {
       measure_interval(options_.has_sum && interval + 1 == options_.interval_count);
@@ -94,7 +100,7 @@ class Benchmark {
         get_ratio("store_flushed_bytes_total"), get_ratio("store_compacted_bytes_total"),
         get_ratio("store_table_bytes"), 1e6 * get_ratio("worker"), 1e6 * get_ratio("store-flush"),
         1e6 * get_ratio("store-compact"), 1e6 * get_ratio("store-scan"),
-        get_ratio("scan_file_reads") / get_ratio("store_scans_total"));
+        get_ratio("store-scan syscr:") / get_ratio("store_scans_total"));
     open_storage();
   }
 
@@ -149,10 +155,18 @@ class Benchmark {
   // Leaves each leader with the empty row cache and the cold page cache of a former follower.
   void take_over_shards() {
     for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::restart_serving);
+    evict_tables();
+  }
+
+  void evict_tables() const {
     FileSystem file_system;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(options_.directory)) {
-      if (entry.path().extension() == ".sst")
+      if (entry.path().extension() != ".sst") continue;
+      try {
         File(file_system, entry.path(), O_RDONLY).advise_access(POSIX_FADV_DONTNEED);
+      } catch (const StorageError&) {
+        // A compaction has removed the table.
+      }
     }
   }
 
@@ -182,8 +196,8 @@ class Benchmark {
       totals[name] += cpu_nanoseconds * 1e-9;
       std::ifstream io_counters(task.path() / "io");
       std::string counter_name;
-      for (double count = 0; name == "store-scan" && io_counters >> counter_name >> count;)
-        totals["scan_file_reads"] += counter_name == "syscr:" ? count : 0;
+      for (double count = 0; io_counters >> counter_name >> count;)
+        totals[name + " " + counter_name] += count;
     }
     for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
       totals["worker"] += worker_cpu_seconds_[worker];
@@ -236,6 +250,9 @@ class Benchmark {
         1e3 * get_change("log_sync_seconds_total") / get_change("log_syncs_total"),
         100 * get_change("store_background_reads_total") / get_change("reads"), take_read_latencies(),
         get_change("backlogged"), get_change("too_old"));
+    fmt::print("  point reads per transaction of a leader: {:.2f} calls, {:.2f} KiB from the disk\n",
+               get_ratio("store-read syscr:") / leader_factor_,
+               get_ratio("store-read read_bytes:") / 1024 / leader_factor_);
     if (has_sum) {
       fmt::print("  sum: {:.0f} rows in {:.2f} s, with {:.2f} s of CPU\n", get_change("summed_rows"),
                  std::ranges::max(sum_seconds_), get_change("store-page"));
@@ -248,9 +265,13 @@ class Benchmark {
       fmt::print(" {} {:.0f}", name, after[fmt::format("store_{}_bytes", name)] / (1 << 20));
     }
     fmt::print("\n");
+    std::fflush(stdout);
   }
 
   const Options options_;
+  // The leaders among every three replicas.
+  const double leader_factor_ = 3 * std::ceil(static_cast<double>(options_.replica_count) / 3) /
+                                static_cast<double>(options_.replica_count);
   Topology topology_;
   const StorageConfig config_;
   std::unique_ptr<NodeStorage> storage_;
@@ -269,7 +290,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("directory", options.directory, "A new directory, which is removed afterwards")
       ->required()
       ->check(CLI::NonexistentPath);
-  app.add_option("--replicas", options.replica_count)->check(CLI::Range(3, 192));
+  app.add_option("--replicas", options.replica_count)->check(CLI::Range(1, 192));
   app.add_option("--accounts", options.load.account_count, "Per shard")->check(CLI::PositiveNumber);
   app.add_option("--rate", options.shard_rate, "Transactions per second per shard")
       ->check(CLI::PositiveNumber);
@@ -280,6 +301,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--local-reads", options.load.has_local_reads, "Read at earlier clocks, on all replicas");
   app.add_flag("--sum", options.has_sum, "Sum the balances of the leaders during the last interval");
   app.add_flag("--takeover", options.has_takeover, "Empty the row caches and the page cache after the load");
+  app.add_flag("--evict", options.evicts_tables, "Drop the tables from the page cache twice a second");
   app.add_option("--checkpoint-transactions", options.load.checkpoint_transaction_count,
                  "Per shard and checkpoint; 0 leaves the checkpoints to the memory and the log");
   app.add_option("--memory", options.storage.memory_budget_bytes)->transform(CLI::AsSizeValue(false));

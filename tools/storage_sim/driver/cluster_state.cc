@@ -13,6 +13,7 @@ ClusterState::ClusterState(RunContext& context) : context(context), byte_pool(co
               .shards = std::vector<Topology::Shard>(shard_count, {{0, 1, 2}})};
   storage_options.memory_budget_bytes = random.draw_element<size_t>({32, 32, 64, 1024}) << 20;
   storage_options.log_retention_bytes = random.draw_element<size_t>({128, 256, 1024, 16'384}) << 10;
+  storage_options.max_small_merge_bytes = random.draw_element<size_t>({16, 64, 256, 8192}) << 10;
   storage_options.snapshot_timeout = milliseconds(random.draw_element({40, 400, 30'000}));
   storage_options.scrub_interval = milliseconds(random.draw_element({100, 1000, 3000}));
   worker_count = static_cast<uint16_t>(std::min<size_t>(random.draw_integer(1, 2), shard_count));
@@ -23,6 +24,8 @@ ClusterState::ClusterState(RunContext& context) : context(context), byte_pool(co
               .read_percent = random.draw_element({5, 50}),
               .message_fault_percent = random.draw_element({0, 5, 20})};
   const size_t byte_budget = (random.draw_element<size_t>({1, 2, 4, 4, 24}) << 20) / shard_count;
+  // Slow enough for merges to overlap, and fast enough for all to end after the faults.
+  if (random.draw_chance(50)) storage_options.compaction_bytes_per_second = byte_budget * shard_count / 12;
   for (size_t shard = 0; shard < shard_count; ++shard) histories.emplace_back(random, byte_pool, byte_budget);
   peers.resize(shard_count);
   context.record_event("{} shards, {} workers, memory_budget_bytes {}, log_retention_bytes {}", shard_count,

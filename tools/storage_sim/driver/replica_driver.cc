@@ -59,7 +59,7 @@ void ReplicaDriver::run_step() {
   // The port permits a checkpoint that is not due, also during the previous one.
   if (pause_ == Pause::kNone && state_.applied_index > 0 && !state_.store.is_backlogged() &&
       random.draw_bool(workload.checkpoint_probability)) {
-    start_checkpoint();
+    state_.start_checkpoint();
   }
 }
 
@@ -107,7 +107,7 @@ bool ReplicaDriver::run_iteration() {
   if (checker_.get_pending_count() == 0) is_checking_recovery_ = false;
   if (!snapshot_peer_.is_receiving() && !is_checking_recovery_) {
     if (pause_ != Pause::kApplying) apply_epochs();
-    if (state_.applied_index > 0 && state_.store.is_checkpoint_due()) start_checkpoint();
+    if (state_.applied_index > 0 && state_.store.is_checkpoint_due()) state_.start_checkpoint();
     if (state_.cluster.is_settling) settle_replica();
   }
   std::vector<StoreEvent> events;
@@ -134,15 +134,12 @@ void ReplicaDriver::apply_epochs() {
     for (const auto& [key, value, version] : committed.writes) state_.store.write_row(key, value, version);
     ++state_.applied_index;
     state_.record_event("applies epoch {} with {} rows", state_.applied_index, committed.writes.size());
+    if (committed.expired_row_count) {
+      state_.store.set_horizons(state_.history.get_expiry().get_horizons(state_.applied_index));
+      state_.context.coverage.expiries += *committed.expired_row_count > 0;
+    }
     if (committed.has_digest) checker_.start_digest();
   }
-}
-
-void ReplicaDriver::start_checkpoint() {
-  state_.record_event("starts a checkpoint at epoch {}", state_.applied_index);
-  state_.checkpoint_index = state_.applied_index;
-  state_.store.start_checkpoint(
-      {state_.applied_index, state_.history.get_checkpoint_metadata(state_.applied_index)});
 }
 
 void ReplicaDriver::settle_replica() {

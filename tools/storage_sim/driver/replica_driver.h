@@ -42,7 +42,6 @@ class ReplicaDriver {
   void append_random_records();
   void set_serving(bool is_serving);
   void apply_epochs();
-  void start_checkpoint();
   void settle_replica();
   void handle_event(StoreEvent event);
 

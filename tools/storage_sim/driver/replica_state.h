@@ -20,6 +20,12 @@ struct ReplicaState {
                                          fmt::format(format, std::forward<Arguments>(arguments)...)));
   }
 
+  void start_checkpoint() {
+    record_event("starts a checkpoint at epoch {}", applied_index);
+    checkpoint_index = applied_index;
+    store.start_checkpoint({applied_index, history.get_checkpoint_metadata(applied_index)});
+  }
+
   ClusterState& cluster;
   const NodeId node;
   const ShardId shard;

@@ -198,6 +198,8 @@ void SimulatedNode::read_statistics(Process& process) {
   context_.coverage.checkpoints += read_increase("store_checkpoints_total");
   context_.coverage.compactions += read_increase("store_compactions_total");
   context_.coverage.purged_tables += read_increase("store_purged_tables_total");
+  context_.coverage.expired_tables += read_increase("store_expired_tables_total");
+  context_.coverage.concurrent_merges += read_increase("store_concurrent_merges_total");
   // A table that is being written or removed counts as leaked only until that ends.
   double table_bytes = get_statistic(*process.storage, "store_table_bytes");
   for (const auto& [path, inode] : list_tables())

@@ -34,6 +34,9 @@ void StoreChecker::start_full_check() {
 }
 
 void StoreChecker::start_digest() {
+  // A digest omits the data that has expired at the last checkpoint.
+  if (replica_.history.get_expiry().is_enabled() && replica_.checkpoint_index < replica_.applied_index)
+    replica_.start_checkpoint();
   digest_indexes_.insert(replica_.applied_index);
   replica_.store.start_digest(replica_.applied_index);
 }

@@ -4,8 +4,9 @@
 
 namespace tideline::storage_sim {
 
-ClockHistory::ClockHistory(Random& random)
+ClockHistory::ClockHistory(Random& random, const ExpiryHistory& expiry)
     : random_(random),
+      expiry_(expiry),
       max_lag_(random.draw_element<uint64_t>({5, 30, 30, 200})),
       delta_percent_(random.draw_element({50, 90, 100})) {}
 
@@ -43,7 +44,7 @@ Value ClockHistory::Item::compute_value(uint64_t clock) const {
 Value ClockHistory::read_value(const RowKey& key, uint64_t clock) const {
   const Items& items = get_items(key.partition);
   const auto entry = items.find(key.item);
-  return entry == items.end() ? Value{} : entry->second.compute_value(clock);
+  return entry == items.end() ? Value{} : compute_live_value(key.item, entry->second, clock);
 }
 
 bool ClockHistory::is_unlogged_value(const RowKey& key, uint64_t clock) const {
@@ -61,7 +62,7 @@ std::string ClockHistory::scan_rows(const ScanRequest& request, uint64_t clock) 
   for (size_t count = 0;
        begin != end && count < request.max_entries && entries.size() <= request.max_bytes;) {
     const auto& [name, item] = request.is_reverse ? *--end : *begin++;
-    const Value value = item.compute_value(clock);
+    const Value value = compute_live_value(name, item, clock);
     if (!value.is_present()) continue;
     append_encoded(entries, Entry{name, value});
     ++count;
@@ -73,7 +74,7 @@ std::vector<PageRow> ClockHistory::list_rows(uint64_t clock) const {
   std::vector<PageRow> rows;
   for (const auto& [partition, items] : partitions_) {
     for (const auto& [name, item] : items) {
-      if (const Value value = item.compute_value(clock); value.is_present())
+      if (const Value value = compute_live_value(name, item, clock); value.is_present())
         rows.push_back({partition, name, value});
     }
   }

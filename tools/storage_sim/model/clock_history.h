@@ -6,14 +6,13 @@
 #include <string_view>
 #include <vector>
 
-#include "base/random.h"
-#include "ports/shard_store.h"
+#include "storage_sim/model/expiry_history.h"
 
 namespace tideline::storage_sim {
 
 class ClockHistory {
  public:
-  explicit ClockHistory(Random& random);
+  ClockHistory(Random& random, const ExpiryHistory& expiry);
 
   // No write up to the epoch `index` has a higher clock.
   static uint64_t get_logged_clock(EpochIndex index) { return kFirstClock + index * kClocksPerEpoch; }
@@ -49,9 +48,13 @@ class ClockHistory {
   };
   using Items = std::map<std::string_view, Item>;
 
+  Value compute_live_value(std::string_view name, const Item& item, uint64_t clock) const {
+    return expiry_.get_horizons_at_clock(clock).has_item_expired(name) ? Value{} : item.compute_value(clock);
+  }
   const Items& get_items(std::string_view partition) const;
 
   Random& random_;
+  const ExpiryHistory& expiry_;
   const uint64_t max_lag_;
   const int delta_percent_;
   std::map<std::string_view, Items> partitions_;

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "ports/shard_store.h"
+#include "storage_sim/model/expiry_history.h"
 
 namespace tideline::storage_sim {
 
@@ -20,16 +20,20 @@ struct IndexRange {
 
 class RowHistory {
  public:
+  explicit RowHistory(const ExpiryHistory& expiry) : expiry_(expiry) {}
+
   // `index` never decreases, and the bytes of `value` outlive the history. Returns `key` with bytes that the
   // history owns.
   RowKey add_write(EpochIndex index, const RowKey& key, const Value& value);
+  // Must follow each change of the horizons. Returns the number of rows that have expired data.
+  size_t apply_horizons(EpochIndex index);
 
   // Every key that has been written.
   const std::vector<RowKey>& get_keys() const { return keys_; }
   std::vector<std::string_view> list_partitions() const;
   // Returns up to `max_count` consecutive items of the partition of `key`, from its item on.
   std::vector<std::string_view> list_items(const RowKey& key, size_t max_count) const;
-  // Equal rows have equal hashes, whichever writes led to them.
+  // Equal rows have equal hashes, whichever writes and expiries led to them.
   uint64_t get_rows_hash() const { return rows_hash_; }
 
   bool is_valid_read(const RowKey& key, const Value& value, IndexRange range) const;
@@ -43,9 +47,10 @@ class RowHistory {
   using Items = std::map<std::string, Versions, std::less<>>;
   using Partitions = std::map<std::string, Items, std::less<>>;
 
-  static bool has_value(const Versions& versions, const Value& value, IndexRange range);
+  bool has_value(const RowKey& key, const Versions& versions, const Value& value, IndexRange range) const;
   const Items& get_items(RowKind kind, std::string_view partition) const;
 
+  const ExpiryHistory& expiry_;
   // Indexed by whether the rows are requests.
   std::array<Partitions, 2> key_spaces_;
   std::vector<RowKey> keys_;

@@ -26,6 +26,9 @@ void ShardHistory::commit_epoch() {
     const RowKey owned_key = rows_.add_write(index, key, value);
     committed.writes.push_back({owned_key, value, clocks_.add_write(index, owned_key, value)});
   });
+  if (expiry_.advance_horizons(index, ClockHistory::get_logged_clock(index),
+                               generator_.get_last_stamp_number()))
+    committed.expired_row_count = rows_.apply_horizons(index);
   committed.rows_hash = rows_.get_rows_hash();
   committed.has_digest = random_.draw_chance(1);
 }

@@ -23,6 +23,8 @@ struct CommittedEpoch {
   uint64_t rows_hash = 0;
   // Every replica computes a digest after it.
   bool has_digest = false;
+  // The rows with expired data, if the epoch has new horizons.
+  std::optional<size_t> expired_row_count;
 };
 
 class ShardHistory {
@@ -34,6 +36,7 @@ class ShardHistory {
   const CommittedEpoch& get_epoch(EpochIndex index) const { return epochs_.at(index); }
   const RowHistory& get_rows() const { return rows_; }
   const ClockHistory& get_clocks() const { return clocks_; }
+  const ExpiryHistory& get_expiry() const { return expiry_; }
   std::string get_checkpoint_metadata(EpochIndex index) const;
 
   void commit_epoch();
@@ -54,8 +57,9 @@ class ShardHistory {
   const BytePool& pool_;
   const size_t max_payload_bytes_;
   WriteGenerator generator_;
-  RowHistory rows_;
-  ClockHistory clocks_{random_};
+  ExpiryHistory expiry_{random_};
+  RowHistory rows_{expiry_};
+  ClockHistory clocks_{random_, expiry_};
   std::deque<CommittedEpoch> epochs_{1};
   // Every epoch has a term of its own.
   std::map<Term, Epoch> epochs_by_term_;

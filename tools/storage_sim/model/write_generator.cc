@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "model/limits.h"
+#include "protocol/request_id/stored_row.h"
 
 namespace tideline::storage_sim {
 namespace {
@@ -20,7 +21,7 @@ std::string encode_big_endian(uint64_t number) {
 
 // Most clocks are in the range that sends an item to the stamped family.
 std::string make_stamp(uint64_t number) {
-  const uint64_t clock = number + (number % 16 == 15 ? 0 : uint64_t{1} << 51);
+  const uint64_t clock = number % 16 == 15 ? number : get_stamp_clock(number);
   return encode_big_endian(clock) + std::string(kStampSuffixBytes - sizeof(clock), '\0');
 }
 
@@ -128,6 +129,16 @@ void WriteGenerator::generate_writes(const RowHistory& rows, const Sink& sink) {
   }
 }
 
+// A store keeps a row that it cannot parse, so some stay `results` alone.
+Value WriteGenerator::make_request_row(const Value& results) {
+  constexpr size_t kMaxResultSize = 5000;
+  if (results.bytes.size() > kMaxResultSize || last_stamp_ % 256 == 0) return results;
+  const Verdict verdict{.outcome = Outcome::kCommitted,
+                        .stamp = {get_stamp_clock(last_stamp_), 0, 1},
+                        .results = results.bytes};
+  return Value::make_bytes(request_rows_.emplace_back(encode(RequestRowValue{.verdict = verdict})));
+}
+
 void WriteGenerator::generate_operation(const Pattern& pattern, const RowHistory& rows, const Sink& sink) {
   const std::string partition =
       make_name(pattern.partition_style, random_.draw_index(pattern.partition_count), kMaxPartitionBytes);
@@ -143,11 +154,11 @@ void WriteGenerator::generate_operation(const Pattern& pattern, const RowHistory
       const std::string prefix = make_name(pattern.item_style, item_number % 3, kMaxStampedPrefixBytes);
       return sink({RowKind::kStampedItem, partition, prefix + make_stamp(++last_stamp_)}, value);
     }
-    case Operation::kRequest:
+    case Operation::kRequest: {
       // The number is new, because a request row is written once.
-      return sink(
-          {RowKind::kRequest, partition, make_name(pattern.item_style, ++last_stamp_, kMaxRequestIdBytes)},
-          value);
+      const std::string id = make_name(pattern.item_style, ++last_stamp_, kMaxRequestIdBytes);
+      return sink({RowKind::kRequest, partition, id}, make_request_row(value));
+    }
     case Operation::kOverwrite:
     case Operation::kDeleteRange: {
       if (rows.get_keys().empty()) return;

@@ -1,6 +1,7 @@
 // Random writes. A shard's load alternates between a few write patterns, so that the same rows recur.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "base/random.h"
@@ -29,6 +30,7 @@ class WriteGenerator {
 
   // Passes the writes of one epoch to `sink`, which adds them to `rows`.
   void generate_writes(const RowHistory& rows, const Sink& sink);
+  uint64_t get_last_stamp_number() const { return last_stamp_; }
 
  private:
   enum class NameStyle : uint8_t {
@@ -59,6 +61,7 @@ class WriteGenerator {
   Pattern draw_pattern();
   static std::string make_name(NameStyle style, uint64_t number, size_t max_size);
   Value draw_value(const Pattern& pattern);
+  Value make_request_row(const Value& results);
   void generate_operation(const Pattern& pattern, const RowHistory& rows, const Sink& sink);
 
   Random& random_;
@@ -72,6 +75,8 @@ class WriteGenerator {
   // The pattern changes after this many more epochs.
   int remaining_epoch_count_ = 0;
   uint64_t last_stamp_ = 0;
+  // The bytes of the request rows that can expire.
+  std::deque<std::string> request_rows_;
 };
 
 }  // namespace tideline::storage_sim

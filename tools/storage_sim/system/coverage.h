@@ -29,6 +29,9 @@
   X(checkpoints, "Completed checkpoints")                                                          \
   X(compactions, "Completed compactions")                                                          \
   X(purged_tables, "Tables that purges rewrote or removed") \
+  X(expiries, "Applied horizons under which some data had expired")                                \
+  X(expired_tables, "Tables that were removed unread, because all their rows had expired")         \
+  X(concurrent_merges, "Merges that started while their family had a larger one")                  \
   X(backlogs, "Iterations in which a backlogged store delayed an epoch")                           \
   X(snapshots, "Installed snapshots")                                                              \
   X(identical_tables, "Tables equal to another of their store when a snapshot was installed")      \
