@@ -39,6 +39,32 @@ now reads up to 512. No trial reached the old limit, so this gained nothing meas
 What still grows: each worker decodes every publication. At 1,500,000/s, `Worker::State::receive` and the tracker's
 publication functions were about 7% of the workers' samples. Waking other threads was 25%.
 
+## Publications on demand
+
+Among 40 idle nodes, each peer got a hello, a reply, a heartbeat, up to three publications of idle epochs, a report and their parity in every 100 ms, mostly in separate datagrams.
+
+| Option | Verdict |
+|---|---|
+| Each epoch names the nodes that wait for it | Exact for a transaction's own positions, but an inherited dependency reaches a gateway that no epoch names. At 250,000/s on 20 nodes, nearly every peer still gets a frame per tick. Not built. |
+| A node subscribes to single shards | Above one transaction a second per node and shard, which is 6,400/s on 40 nodes, all subscribe to all. Inherited dependencies would wait a round trip. Not built. |
+| The transport's thread decodes publications for all workers | Outside the simulator. Once superseded ones are not sent, decoding is an estimated 0.4% of a worker among 40 nodes. Not built. |
+| **A node demands all publications while it has transactions** | Its demand takes a direct path, so it precedes the epoch. Chosen. |
+
+- A worker encodes one state packet, with its latest stamp and positions, for all nodes that share no shard with it. A held frame carries only the latest, so a peer at another site among 40 nodes
+  decodes one per worker and frame instead of up to twelve.
+- An epoch is never held, and its acknowledgement waits at most 1.6 ms with 16 leaders, instead of 7.25. That adds datagrams under load, which [hurt on the tunnels above](#frames-grow-with-the-square-of-the-node-count).
+  **It was not measured on separate machines.** If it hurts, pace epochs like acknowledgements in `FrameScheduler::take_due_frames`.
+- Hellos, replies and reports of nodes without a common shard share the heartbeat's datagram, and one parity covers two of those. A reply lists round trips only on request.
+- The heartbeats of idle shards were already in one packet per worker. They stay separate messages, because each shows that its leader runs.
+
+| Idle, 64 shards, one worker; per node, single runs on a busy machine | 5 nodes | 40 before | 40 after |
+|---|---|---|---|
+| kB/s sent | 169 | 385 | 257 |
+| Datagrams a second | 401 | Not counted | 1,684 |
+| Cores | 0.10 | 0.056 | 0.044 |
+
+The datagrams miss a factor of two. 39 peers need 390 a second for heartbeats alone, and each peer with a common shard gets 50 beacons.
+
 ## One link carried all of a node's replication
 
 At 2,500,000/s a few nodes retransmitted tens of megabytes, and elections followed. Plain UDP showed that one tunnel

@@ -19,6 +19,8 @@ using nlohmann::json;
 
 constexpr size_t kMaxForwarderCount = 2;
 constexpr size_t kCoresPerForwarder = 8;
+// The datagrams of an idle cluster grow with the square of its node count, so a large one gets more threads.
+constexpr size_t kNodesPerForwarder = 12;
 // Keeps the list of rules within one control message.
 constexpr size_t kMaxRuleListBytes = 128 << 10;
 
@@ -54,8 +56,10 @@ class UdpEmulator final : public Emulator {
   }
 
   absl::Status start_threads() {
+    const size_t core_count = std::thread::hardware_concurrency();
     const size_t max_count =
-        std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerForwarder, 1, kMaxForwarderCount);
+        std::max(std::clamp<size_t>(core_count / kCoresPerForwarder, 1, kMaxForwarderCount),
+                 std::min(options_.nodes.size() / kNodesPerForwarder, core_count / 2));
     std::vector<std::vector<Destination>> groups(std::min(max_count, options_.nodes.size()));
     std::vector<net::SocketAddress> listen_addresses;
     for (size_t index = 0; index < options_.nodes.size(); ++index) {

@@ -102,27 +102,32 @@ void Forwarder::run_loop(const std::stop_token& stop) {
 
 Time Forwarder::deliver_batches() {
   Time next_delivery_time = Time::max();
-  for (Destination& destination : destinations_)
-    next_delivery_time = std::min(next_delivery_time, deliver_batches(destination, read_monotonic_clock()));
+  for (Destination& destination : destinations_) {
+    if (const Time now = read_monotonic_clock(); destination.next_delivery_time <= now)
+      deliver_batches(destination, now);
+    next_delivery_time = std::min(next_delivery_time, destination.next_delivery_time);
+  }
   return next_delivery_time;
 }
 
 bool Forwarder::receive_batches(Destination& destination) {
-  return 0 <
-         destination.proxy_socket.receive_batches([&](const net::DatagramBatch& batch, Duration queue_time) {
-           const auto sender = std::ranges::find(listen_addresses_, batch.address);
-           if (sender == listen_addresses_.end()) return;
-           const Time arrival_time =
-               read_monotonic_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
-           destination.links[sender - listen_addresses_.begin()].add_batch(batch, arrival_time);
-         });
+  return 0 < destination.proxy_socket.receive_batches([&](const net::DatagramBatch& batch,
+                                                          Duration queue_time) {
+    const auto sender = std::ranges::find(listen_addresses_, batch.address);
+    if (sender == listen_addresses_.end()) return;
+    const Time arrival_time =
+        read_monotonic_clock() - std::clamp(queue_time, Duration::zero(), kMaxQueueTime);
+    EmulatedLink& link = destination.links[sender - listen_addresses_.begin()];
+    link.add_batch(batch, arrival_time);
+    destination.next_delivery_time = std::min(destination.next_delivery_time, link.get_next_delivery_time());
+  });
 }
 
-Time Forwarder::deliver_batches(Destination& destination, Time now) {
-  Time next_delivery_time = Time::max();
+void Forwarder::deliver_batches(Destination& destination, Time now) {
+  destination.next_delivery_time = Time::max();
   for (EmulatedLink& link : destination.links) {
     while (link.get_next_delivery_time() <= now) due_batches_.push_back(link.take_batch());
-    next_delivery_time = std::min(next_delivery_time, link.get_next_delivery_time());
+    destination.next_delivery_time = std::min(destination.next_delivery_time, link.get_next_delivery_time());
   }
   for (const DelayedBatch& batch : due_batches_) {
     prefetch_bytes(batch.bytes.data(), batch.bytes.size());
@@ -132,7 +137,6 @@ Time Forwarder::deliver_batches(Destination& destination, Time now) {
   destination.proxy_socket.send_batches(outgoing_batches_);
   outgoing_batches_.clear();
   due_batches_.clear();
-  return next_delivery_time;
 }
 
 }  // namespace tideline::emulator

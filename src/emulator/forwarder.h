@@ -17,6 +17,8 @@ struct Destination {
   net::UdpSocket proxy_socket;
   // Indexed by sender.
   std::vector<EmulatedLink> links;
+  // The earliest of the links.
+  Time next_delivery_time = Time::max();
 
   // Creates the links from the nodes of `options` that it has none for.
   void create_links(const EmulatorOptions& options);
@@ -39,9 +41,9 @@ class Forwarder {
   void run_loop(const std::stop_token& stop);
   // Returns whether there were any.
   bool receive_batches(Destination& destination);
-  // Both return the next delivery time.
+  // Returns the next delivery time.
   Time deliver_batches();
-  Time deliver_batches(Destination& destination, Time now);
+  void deliver_batches(Destination& destination, Time now);
 
   const EmulatorOptions& options_;
   net::Poller poller_;

@@ -94,6 +94,7 @@ struct PeerStatistics {
   // Datagram bytes, with headers, parity and retransmissions.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  uint64_t sent_datagrams = 0;
   uint64_t sent_frames = 0;
   uint64_t received_frames = 0;
   // Frames that were discarded without an acknowledgement.

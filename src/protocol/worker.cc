@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/commit/piece_throttle.h"
+#include "protocol/durability/publisher.h"
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
 #include "protocol/replica.h"
@@ -117,6 +118,7 @@ class Worker::State {
   }
 
   void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction) {
+    publisher_.demand_publications();
     if (ReadMode mode{}; Decoder(transaction).read(mode) && mode != ReadMode::kStrict) {
       snapshot_gateway.submit_read(tag, client, transaction);
     } else {
@@ -175,6 +177,7 @@ class Worker::State {
     arrived_piece_count_ = 0;
     submit_log_batch();
     services.outbox.send_packets(host_);
+    publisher_.send_state(host_);
     // The leaders share the memory for packets, and the first takes all that is freed. So each is first in
     // turn, for one iteration that uses some of it.
     if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) schedule.rotate_leaders();
@@ -249,8 +252,10 @@ class Worker::State {
           return receive_without_replica(sender, envelope, message, fields);
       }
       if constexpr (
-          requires { message.transaction; } || requires { message.piece; })
+          requires { message.transaction; } || requires { message.piece; }) {
         ++arrived_piece_count_;
+        publisher_.demand_publications();
+      }
       if constexpr (Message::kSchema.route == Route::kAllWorkers ||
                     Message::kSchema.route == Route::kGateway) {
         return route_message(sender, message);
@@ -346,6 +351,11 @@ class Worker::State {
       }
       if (arbiters_.is_synced(shard)) released_shards_.insert(shard);
     }
+  }
+
+  bool route_message(NodeId sender, const PublicationDemand& /*demand*/) {
+    publisher_.record_demand(sender);
+    return true;
   }
 
   bool route_message(NodeId sender, const LeaderStatus& status) {
@@ -504,6 +514,8 @@ class Worker::State {
     if (const PieceLimit limit = piece_throttle.finish_interval(services.clock.now); !limit.shards.empty())
       services.outbox.broadcast_message(limit);
     read_server.on_heartbeat();
+    if (get_pending_send_count() > 0) publisher_.demand_publications();
+    publisher_.on_heartbeat();
     for (const auto& replica : replicas) restart_readiness.update_replica(replica->get_status());
     restart_readiness.send_reports(services.is_stopping, services.outbox);
     if (worker_index_ == 0) services.outbox.broadcast_message(DiskStatus{disk_space});
@@ -520,7 +532,7 @@ class Worker::State {
       if (const std::optional<Publication> publication = replica.take_publication(repeats))
         publications_.entries.push_back(*publication);
     });
-    if (!publications_.entries.empty()) services.outbox.broadcast_message(publications_);
+    publisher_.publish_positions(publications_);
   }
 
   // A stamp of another worker is passed on with this one's next messages. So it reaches a leader over any
@@ -530,7 +542,7 @@ class Worker::State {
     if (std::exchange(clock.has_unannounced_stamp, false) ||
         (clock.highest_stamp_clock > announced_stamp_clock_ && services.outbox.has_packets())) {
       announced_stamp_clock_ = clock.highest_stamp_clock;
-      services.outbox.broadcast_message(StampAnnouncement{announced_stamp_clock_});
+      publisher_.announce_stamp(announced_stamp_clock_);
     }
   }
 
@@ -588,6 +600,8 @@ class Worker::State {
   Arbiters arbiters_{services.replication};
   // Those without a replica whose vote state has reached a release since the start.
   absl::flat_hash_set<ShardId> released_shards_;
+  Publisher publisher_{services.topology,     services.node,   services.options,
+                       services.cluster_view, services.outbox, services.clock.now};
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;

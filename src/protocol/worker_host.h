@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -32,6 +33,11 @@ class WorkerHost {
   // Like send_packet, but spares a copy. `packet` counts against NodeMemory until the host releases it.
   virtual void send_large_packet(NodeId receiver, Lane lane,
                                  const std::shared_ptr<const SharedPacket>& packet) = 0;
+  // Sends `packet` to other nodes in Lane::kControl, at most once per iteration. The host may drop it in
+  // favor of this worker's next state packet, which it then sends to these `receivers` too.
+  virtual void send_state_packet(std::span<const NodeId> receivers, std::string_view packet) {
+    for (const NodeId receiver : receivers) send_packet(receiver, Lane::kControl, std::string(packet));
+  }
   // The bytes of `answer` are valid only during the call.
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
   // Reports a rare event of one replica, such as "became leader", for the operator's log.

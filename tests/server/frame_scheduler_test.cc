@@ -72,6 +72,32 @@ TEST_F(FrameSchedulerTest, SendsAHeldPacketAtItsDueTime) {
   EXPECT_THAT(frames_, ElementsAre(has_body("held")));
 }
 
+TEST_F(FrameSchedulerTest, DoesNotHoldAnEpoch) {
+  exhaust_burst();
+  EXPECT_EQ(
+      send_packets(kStartTime, {{.receiver = kRemotePeer, .lane = Lane::kReplication, .body = "epoch"}}),
+      Time::max());
+  EXPECT_THAT(frames_, ElementsAre(has_body("held"), has_body("epoch")));
+}
+
+TEST_F(FrameSchedulerTest, LeadersThatAwaitAcknowledgementsShareAHigherFrameRate) {
+  for (Time now = kStartTime; now < kStartTime + 1s; now += 500us) {
+    for (NodeId leader = 29; leader <= kRemotePeer; ++leader) scheduler_.record_epochs(leader, now);
+    send_packets(now, {{.receiver = kRemotePeer, .body = "p"}});
+  }
+  EXPECT_NEAR(std::ssize(frames_), 1s / 1000us, 10);
+}
+
+TEST_F(FrameSchedulerTest, FrameEndsWithOnlyTheLastStatePacketOfEachWorker) {
+  const Time due_time = exhaust_burst();
+  scheduler_.add_state_packet({0, {kRemotePeer}, ",old"});
+  scheduler_.add_state_packet({1, {kRemotePeer}, ",other"});
+  scheduler_.add_state_packet({0, {kRemotePeer, kLocalPeer}, ",new"});
+  EXPECT_EQ(send_packets(kStartTime, {{.receiver = kRemotePeer, .body = ",later"}}), due_time);
+  EXPECT_EQ(send_packets(due_time, {}), Time::max());
+  EXPECT_THAT(frames_, ElementsAre(has_body(",new"), has_body("held,later,new,other")));
+}
+
 TEST_F(FrameSchedulerTest, DoesNotHoldManyBytes) {
   exhaust_burst();
   const std::string large_body(size_t{1} << 20, 'x');

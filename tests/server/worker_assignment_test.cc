@@ -79,5 +79,30 @@ TEST_F(WorkerAssignmentTest, LongIterationActivatesAThreadForTheOtherWorkers) {
   EXPECT_THAT(get_threads(), ElementsAre(0, 0, 0, 0));
 }
 
+TEST_F(WorkerAssignmentTest, IterationOfTenSecondsCausesNoFurtherReassignment) {
+  run_window({1, 1, 1, 1});
+  assignment_.begin_iteration(0, 2, now_);
+  // The second window is fully busy, so the load needs two threads, and the iteration one more.
+  for (int count = 0; count < 2; ++count)
+    assignment_.update_assignment(now_ += WorkerAssignment::kUtilizationWindow);
+  ASSERT_EQ(assignment_.get_thread_count(), 3);
+  const std::vector<size_t> threads = get_threads();
+  for (const Time end = now_ + 10s; now_ < end;) ASSERT_FALSE(assignment_.update_assignment(now_ += 10ms));
+  EXPECT_FALSE(assignment_.update_assignment(now_ += 10s));
+  EXPECT_EQ(get_threads(), threads);
+  assignment_.end_iteration(2, now_);
+  run_window({1, 1, 1, 1});
+  EXPECT_THAT(get_threads(), ElementsAre(0, 0, 0, 0));
+}
+
+TEST_F(WorkerAssignmentTest, WithoutASpareCoreOnlyAnIterationOfOver30MillisecondsActivatesAThread) {
+  run_window({70, 70, 70, 70});
+  assignment_.begin_iteration(0, 0, now_);
+  EXPECT_FALSE(assignment_.update_assignment(now_ += 30ms));
+  EXPECT_TRUE(assignment_.update_assignment(now_ += 1us));
+  EXPECT_EQ(assignment_.get_thread_count(), 4);
+  EXPECT_TRUE(assignment_.can_run(3, 3));
+}
+
 }  // namespace
 }  // namespace tideline

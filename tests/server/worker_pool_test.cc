@@ -80,7 +80,7 @@ class WorkerPoolTest : public testing::Test, private PooledWorkers {
     return read_monotonic_clock() + worker.timer_interval.load();
   }
   void flush_log(Time /*next_deadline*/) override {}
-  void flush_packets() override {}
+  void flush_packets(bool /*may_send*/) override {}
 
   TickClock tick_clock_{600us, kWorkerCount};
   WorkerPool pool_{kWorkerCount, tick_clock_, *this};
@@ -115,16 +115,20 @@ TEST_F(WorkerPoolTest, TwoBusyWorkersDivideTheCoresAndOneThreadHasAll) {
   if (cores.size() < 2) GTEST_SKIP() << "the test needs 2 cores";
   const auto get_cores = [] { return get_allowed_cores(); };
   ASSERT_TRUE(wait_until([&] { return post_task(1, get_cores).get() == cores; }));
-  // Each iteration lasts as long as the window, so both threads stay busy.
-  const auto get_cores_when_busy = [] {
-    std::this_thread::sleep_for(WorkerAssignment::kUtilizationWindow);
-    return get_allowed_cores();
+  // One of the workers is always blocked, so each window from the second on needs two threads.
+  const auto wait_for_window = [&](size_t worker_index) {
+    std::this_thread::sleep_for(WorkerAssignment::kUtilizationWindow + 1ms);
+    return post_task(worker_index, get_cores).get();
   };
-  const auto subsets = UnorderedElementsAre(select_core_subset(cores, 0, 2), select_core_subset(cores, 1, 2));
-  EXPECT_TRUE(wait_until([&] {
-    std::array futures{post_task(0, get_cores_when_busy), post_task(1, get_cores_when_busy)};
-    return testing::Value(std::array{futures[0].get(), futures[1].get()}, subsets);
-  }));
+  std::promise<void> block = block_worker(0);
+  wait_for_window(1);
+  wait_for_window(1);
+  const std::vector<int> second_cores = wait_for_window(1);
+  const std::promise<void> second_block = block_worker(1);
+  block.set_value();
+  wait_for_window(0);
+  EXPECT_THAT((std::array{wait_for_window(0), second_cores}),
+              UnorderedElementsAre(select_core_subset(cores, 0, 2), select_core_subset(cores, 1, 2)));
 }
 
 // ThreadSanitizer reports it if the workers' objects share an arena, or if a move is not synchronized.

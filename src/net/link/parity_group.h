@@ -10,6 +10,7 @@ namespace tideline::net {
 class ParityGroup {
  public:
   bool is_open() const { return data_count_ > 0; }
+  bool has_one_datagram() const { return data_count_ == 1; }
   bool is_full() const { return data_count_ == kMaxGroupDataCount; }
   // Requires an open group.
   Time get_start_time() const { return start_time_; }

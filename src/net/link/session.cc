@@ -8,10 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // A report accompanies chunks at this interval, or at kMinReportInterval if either node needs it promptly. It
-// waits at most kMaxReportDelay for chunks.
+// waits at most kMaxReportDelay for chunks, which outlasts the interval of heartbeats.
 constexpr Duration kReportInterval = 25ms;
 constexpr Duration kMinReportInterval = 5ms;
-constexpr Duration kMaxReportDelay = 60ms;
+constexpr Duration kMaxReportDelay = 105ms;
 // After this many bytes, a report waits at most kMinReportInterval.
 constexpr size_t kPromptReportBytes = 16 << 10;
 // A probe is a request for a report. It reveals the loss of the last datagrams, and whether the peer

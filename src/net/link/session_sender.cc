@@ -163,7 +163,9 @@ bool SessionSender::can_send_chunk(Time now) {
 
 void SessionSender::write_datagrams(Report* report, Time now, DatagramSink& sink) {
   update_rate_limits(now);
-  if (now >= get_parity_time()) write_parity(now, sink);
+  // An idle link would send each datagram twice, so its parity follows the next datagram and protects both.
+  const bool is_idle = loss_probability_ == 0 && group_.has_one_datagram();
+  if (!is_idle && now >= get_parity_time()) write_parity(now, sink);
   run_size_timer(now, sink);
   statistics_.datagram_bytes = sizer_.get_size();
   for (; report != nullptr || find_sendable_lane(now) < kLaneCount; report = nullptr) {
@@ -302,6 +304,7 @@ void SessionSender::commit_datagram(DatagramHeader header, char* datagram, size_
   }
   if (!description.chunks.empty()) sizer_.record_datagram(size, description.send_time);
   statistics_.sent_bytes += size;
+  ++statistics_.sent_datagrams;
   description.size = size;
   description.sent_bytes = rate_.get_sent_bytes();
   history_.add_datagram(std::move(description));

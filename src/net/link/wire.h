@@ -42,7 +42,8 @@ enum class DatagramType : uint8_t {
 struct [[gnu::packed]] DatagramHeader {
   uint8_t format = kDatagramFormat;
   DatagramType type = DatagramType::kHandshake;
-  NodeId sender = 0;
+  // A NodeId, which as a class could not be packed.
+  uint16_t sender = 0;
   uint32_t session_id = 0;
   // Starts at 1 in each session and direction. Retransmitted bytes get a new number.
   uint64_t number = 0;

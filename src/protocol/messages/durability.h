@@ -23,6 +23,14 @@ struct Publications {
   TIDELINE_FIELDS(entries)
 };
 
+// The sender has transactions, and so needs the publications of all shards. It repeats this with every
+// heartbeat.
+struct PublicationDemand {
+  static constexpr MessageSchema kSchema{23, Route::kAllWorkers, Lane::kControl, Relay::kNever, kVersion5};
+
+  void visit_fields(auto& /*visit*/) {}
+};
+
 struct CutAnnouncement {
   static constexpr MessageSchema kSchema{17, Route::kAllWorkers, Lane::kControl, Relay::kAllowed, kVersion5};
 
@@ -54,6 +62,6 @@ struct WatermarkReply {
 };
 
 using DurabilityMessages =
-    MessageList<Publications, CutAnnouncement, CutRequest, WatermarkQuery, WatermarkReply>;
+    MessageList<Publications, CutAnnouncement, CutRequest, WatermarkQuery, WatermarkReply, PublicationDemand>;
 
 }  // namespace tideline

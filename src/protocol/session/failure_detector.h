@@ -21,6 +21,7 @@ class FailureDetector {
 
   // Watches the nodes that share a shard with this one, and so watch it too. All others count as alive.
   void set_topology(const Topology& topology);
+  bool is_watched(NodeId peer) const { return peers_[peer].is_watched; }
   void record_arrival(NodeId peer, Time now);
   void record_send(NodeId peer) { peers_[peer].needs_beacon = false; }
   // Returns true if the liveness of a peer has changed. Call it at get_next_update or earlier.

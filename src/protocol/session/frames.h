@@ -24,8 +24,10 @@ enum class FrameKind : uint8_t {
 // Announces the sender's process, and measures the round trip.
 struct Hello {
   int64_t sent_at = 0;
+  // The sender may need a relay. Otherwise the reply may omit HelloReply::round_trips_ms.
+  bool needs_round_trips = false;
 
-  TIDELINE_FIELDS(sent_at)
+  TIDELINE_FIELDS(sent_at, needs_round_trips)
 };
 
 struct HelloReply {
@@ -41,8 +43,11 @@ struct HelloReply {
   uint64_t highest_clock = 0;
   // Topology::version of the replier.
   uint64_t topology_version = 0;
+  // The time from the arrival of the hello to this reply.
+  uint32_t delay_us = 0;
 
-  TIDELINE_FIELDS(requester, sent_at, is_running, wall_clock, round_trips_ms, highest_clock, topology_version)
+  TIDELINE_FIELDS(requester, sent_at, is_running, wall_clock, round_trips_ms, highest_clock, topology_version,
+                  delay_us)
 };
 
 // Precedes a packet. A frame is addressed to one process, which accepts each sequence of a lane at most once.

@@ -9,6 +9,8 @@ using std::chrono::milliseconds;
 
 // A link is disconnected after this long without a HelloReply.
 constexpr Duration kLinkTimeout = milliseconds(700);
+// The rest of kLinkTimeout suffices to learn the round trips of the other nodes.
+constexpr Duration kLateReplyTimeout = milliseconds(200);
 
 }  // namespace
 
@@ -46,6 +48,14 @@ bool LinkMonitor::has_heard_all(Time now) const {
     has_unheard_node = true;
   }
   return !has_unheard_node || 2 * running_count > active_count;
+}
+
+bool LinkMonitor::may_need_relay(Time now) const {
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    if (node != node_ && topology_.has_node(node) && peers_[node].last_reply < now - kLateReplyTimeout)
+      return true;
+  }
+  return false;
 }
 
 std::vector<LinkState> LinkMonitor::update_links(Time now) {

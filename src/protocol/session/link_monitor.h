@@ -20,6 +20,9 @@ class LinkMonitor {
   // True if every other active node has replied at some time, apart from those that a running majority has no
   // link to.
   bool has_heard_all(Time now) const;
+  bool is_connected(NodeId peer, Time now) const { return peers_[peer].is_connected(now); }
+  // True if a link is disconnected, or so late that it may soon be.
+  bool may_need_relay(Time now) const;
   // The result is indexed by NodeId.
   std::vector<LinkState> update_links(Time now);
   // Returns HelloReply::round_trips_ms as of the last update_links.

@@ -4,6 +4,8 @@ namespace tideline {
 namespace {
 
 constexpr Duration kHelloInterval = std::chrono::milliseconds(100);
+// The workers' heartbeats usually follow a hello's time within a millisecond.
+constexpr Duration kMaxHelloDelay = FailureDetector::kBeaconInterval;
 // All peers announce a new topology at about the same time, and one answer suffices.
 constexpr Duration kTopologyRequestInterval = std::chrono::milliseconds(500);
 
@@ -17,6 +19,7 @@ PeerSessions::PeerSessions(const SessionConfig& config, SessionHost& host, Time 
       next_hello_(now),
       next_topology_request_(now),
       channels_(topology_.nodes.size()),
+      hellos_(topology_.nodes.size()),
       link_monitor_(topology_, config.node),
       failure_detector_(config.node, config.failure_timeout, now),
       clock_guard_(topology_, config.node) {
@@ -26,6 +29,7 @@ PeerSessions::PeerSessions(const SessionConfig& config, SessionHost& host, Time 
 void PeerSessions::set_topology(const Topology& topology) {
   topology_ = topology;
   channels_.resize(topology_.nodes.size());
+  hellos_.resize(topology_.nodes.size());
   link_monitor_.update_nodes();
   failure_detector_.set_topology(topology_);
 }
@@ -43,7 +47,10 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
   record_arrival(sender, now);
   channels_[sender].record_frame(process, now);
   if (Hello hello; kind == FrameKind::kHello && decoder.read_all(hello)) {
-    answer_hello(sender, process, hello, now);
+    // An earlier hello may still be held.
+    answer_hello(sender, now);
+    hellos_[sender].unanswered = {process, hello, now};
+    if (!can_defer_hellos(sender, now)) answer_hello(sender, now);
   } else if (HelloReply reply; kind == FrameKind::kHelloReply && decoder.read_all(reply)) {
     handle_reply(sender, process, reply, now);
   } else if (DataHeader header; kind == FrameKind::kData && decoder.read(header)) {
@@ -73,25 +80,39 @@ Time PeerSessions::run_timers(Time now) {
     // Ticks at multiples of the interval coincide with the workers' heartbeats, which saves wakeups.
     next_hello_ = now + kHelloInterval - now.time_since_epoch() % kHelloInterval;
   }
+  if (now >= hello_deadline_) {
+    hello_deadline_ = Time::max();
+    for (NodeId node = 0; node < hellos_.size(); ++node) send_due_hello(node, now);
+  }
   for (const NodeId peer : failure_detector_.take_beacon_receivers(now)) {
     if (!is_hello_due) host_.send_frame(peer, encode(FrameKind::kBeacon, config_.process));
   }
   if (is_running_ && (is_hello_due || has_liveness_changed)) publish_links(now);
-  return std::min(next_hello_, failure_detector_.get_next_update());
+  return std::min({next_hello_, hello_deadline_, failure_detector_.get_next_update()});
 }
 
 void PeerSessions::record_arrival(NodeId sender, Time now) {
   if (sender < channels_.size()) failure_detector_.record_arrival(sender, now);
 }
 
-void PeerSessions::answer_hello(NodeId sender, ProcessId process, const Hello& hello, Time now) {
-  const HelloReply reply{.requester = process,
-                         .sent_at = hello.sent_at,
-                         .is_running = is_running_,
-                         .wall_clock = host_.get_wall_clock(),
-                         .round_trips_ms = link_monitor_.get_round_trips_ms(),
-                         .highest_clock = clock_guard_.estimate_highest_clock(now),
-                         .topology_version = topology_.version};
+bool PeerSessions::can_defer_hellos(NodeId peer, Time now) const {
+  return is_running_ && !failure_detector_.is_watched(peer) && link_monitor_.is_connected(peer, now);
+}
+
+void PeerSessions::answer_hello(NodeId sender, Time now) {
+  const std::optional<ReceivedHello> received = std::exchange(hellos_[sender].unanswered, std::nullopt);
+  if (!received) return;
+  const auto& [process, hello, arrival_time] = *received;
+  const bool has_round_trips = hello.needs_round_trips || failure_detector_.is_watched(sender);
+  const HelloReply reply{
+      .requester = process,
+      .sent_at = hello.sent_at,
+      .is_running = is_running_,
+      .wall_clock = host_.get_wall_clock(),
+      .round_trips_ms = has_round_trips ? link_monitor_.get_round_trips_ms() : std::vector<uint32_t>(),
+      .highest_clock = clock_guard_.estimate_highest_clock(now),
+      .topology_version = topology_.version,
+      .delay_us = static_cast<uint32_t>(std::min<int64_t>((now - arrival_time).count(), UINT32_MAX))};
   host_.send_frame(sender, encode(FrameKind::kHelloReply, config_.process, reply));
 }
 
@@ -99,8 +120,9 @@ void PeerSessions::handle_reply(NodeId sender, ProcessId process, const HelloRep
   const auto sent_at = Time(Duration(reply.sent_at));
   if (reply.requester != config_.process || sent_at < created_at_ || sent_at > now) return;
   channels_[sender].record_reply(process, sent_at, now);
-  clock_guard_.add_sample(sender, reply.wall_clock, sent_at, now, reply.highest_clock);
-  if (link_monitor_.record_reply(sender, reply, now - sent_at, now) && is_running_) publish_links(now);
+  const Time request_time = std::min(sent_at + Duration(reply.delay_us), now);
+  clock_guard_.add_sample(sender, reply.wall_clock, request_time, now, reply.highest_clock);
+  if (link_monitor_.record_reply(sender, reply, now - request_time, now) && is_running_) publish_links(now);
   if (reply.topology_version > topology_.version && now >= next_topology_request_) {
     next_topology_request_ = now + kTopologyRequestInterval;
     host_.send_frame(sender, encode(FrameKind::kTopologyRequest, config_.process));
@@ -118,10 +140,22 @@ void PeerSessions::start_workers_if_due(Time now) {
 }
 
 void PeerSessions::send_hellos(Time now) {
-  const std::string frame = encode(FrameKind::kHello, config_.process, Hello{now.time_since_epoch().count()});
+  needs_round_trips_ = link_monitor_.may_need_relay(now);
   for (NodeId node = 0; node < channels_.size(); ++node) {
-    if (node != config_.node && topology_.has_node(node)) host_.send_frame(node, frame);
+    hellos_[node].is_due = node != config_.node && topology_.has_node(node);
+    if (can_defer_hellos(node, now)) {
+      hello_deadline_ = now + kMaxHelloDelay - now.time_since_epoch() % kMaxHelloDelay;
+    } else {
+      send_due_hello(node, now);
+    }
   }
+}
+
+void PeerSessions::send_due_hello(NodeId peer, Time now) {
+  if (peer >= hellos_.size() || !std::exchange(hellos_[peer].is_due, false)) return;
+  answer_hello(peer, now);
+  host_.send_frame(peer, encode(FrameKind::kHello, config_.process,
+                                Hello{now.time_since_epoch().count(), needs_round_trips_}));
 }
 
 void PeerSessions::publish_links(Time now) {

@@ -2,9 +2,13 @@
 // other nodes, and passes what they show to its PeerChannels, its LinkMonitor, its FailureDetector and its
 // ClockGuard. It also fetches the topology from a node that has a later one.
 //
+// The hello to a connected peer that shares no shard with this node waits for the workers' next frame, and so
+// does the reply to that peer's hello. An idle node thus sends it one datagram per heartbeat.
+//
 // It does no I/O and reads no clock. One thread at a time may call it.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -62,11 +66,24 @@ class PeerSessions {
   void send_load_report(NodeId receiver, std::string_view bytes);
   // A datagram of `sender` has arrived, which need not complete a frame.
   void record_arrival(NodeId sender, Time now);
+  // Call it before a data frame for `peer`, which then shares a datagram with any due hello.
+  void send_due_hello(NodeId peer, Time now);
   // Returns the time of the next call.
   Time run_timers(Time now);
 
  private:
-  void answer_hello(NodeId sender, ProcessId process, const Hello& hello, Time now);
+  struct ReceivedHello {
+    ProcessId process = 0;
+    Hello hello;
+    Time arrival_time;
+  };
+  struct HelloState {
+    bool is_due = false;
+    std::optional<ReceivedHello> unanswered;
+  };
+
+  bool can_defer_hellos(NodeId peer, Time now) const;
+  void answer_hello(NodeId sender, Time now);
   void handle_reply(NodeId sender, ProcessId process, const HelloReply& reply, Time now);
   void start_workers_if_due(Time now);
   void send_hellos(Time now);
@@ -81,6 +98,10 @@ class PeerSessions {
   bool is_running_ = false;
   // Indexed by NodeId.
   std::vector<PeerChannel> channels_;
+  std::vector<HelloState> hellos_;
+  // When the due hellos are sent without a data frame.
+  Time hello_deadline_ = Time::max();
+  bool needs_round_trips_ = true;
   LinkMonitor link_monitor_;
   FailureDetector failure_detector_;
   ClockGuard clock_guard_;

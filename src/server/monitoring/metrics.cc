@@ -155,6 +155,7 @@ void add_peer_metrics(const NodeRuntime& runtime, MetricList& list) {
   };
   add_peers("peer_is_connected", "1 if the peer acknowledges datagrams", &PeerStatistics::is_connected);
   add_peers("peer_sent_bytes_total", "Datagram bytes sent", &PeerStatistics::sent_bytes);
+  add_peers("peer_sent_datagrams_total", "Datagrams sent", &PeerStatistics::sent_datagrams);
   add_peers("peer_received_bytes_total", "Datagram bytes received", &PeerStatistics::received_bytes);
   add_peers("peer_retransmitted_bytes_total", "Bytes sent again", &PeerStatistics::retransmitted_bytes);
   add_peers("peer_dropped_frames_total", "Frames discarded unacknowledged", &PeerStatistics::dropped_frames);

@@ -78,7 +78,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   bool wait_until_drained(Time deadline);
   void wake_frontends();
 
-  void send_to_peers(std::vector<OutgoingFrame>& packets) override { exchange_->send_packets(packets); }
+  void send_to_peers(std::vector<OutgoingFrame>& packets, StatePacket state) override {
+    exchange_->send_packets(packets, std::move(state));
+  }
   void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
   void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) override;
   absl::Status save_cluster_version(ClusterVersion version) override {
@@ -97,7 +99,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   void deliver_packets(const SharedPacketBatch& batch) override;
   Time run_iteration(size_t worker_index) override { return workers_[worker_index]->run_iteration(); }
   void flush_log(Time next_deadline) override { storage_->request_log_sync(next_deadline); }
-  void flush_packets() override { exchange_->flush_packets(); }
+  void flush_packets(bool may_send) override { exchange_->flush_packets(may_send); }
 
   const ClusterConfig config_;
   const ServerOptions options_;

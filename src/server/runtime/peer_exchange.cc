@@ -74,11 +74,20 @@ void PeerExchange::set_topology(std::shared_ptr<const Topology> topology, std::v
   transport.wake_thread();
 }
 
-void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets) {
+void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets, StatePacket state) {
   const std::lock_guard lock(inputs_mutex_);
   std::ranges::move(packets, std::back_inserter(pending_packets_));
-  if (transport_ != nullptr) transport_->wake_thread();
   packets.clear();
+  if (!state.receivers.empty()) pending_states_.push_back(std::move(state));
+}
+
+void PeerExchange::flush_packets(bool may_send) {
+  std::unique_lock lock(inputs_mutex_);
+  if (pending_packets_.empty() && pending_states_.empty()) return;
+  Transport& transport = *transport_;
+  lock.unlock();
+  transport.wake_thread();
+  if (may_send) transport.flush_frames();
 }
 
 void PeerExchange::send_load_report(NodeId receiver, std::string_view bytes) {
@@ -109,6 +118,7 @@ Time PeerExchange::collect_frames(std::vector<OutgoingFrame>& frames) {
   {
     const std::lock_guard lock(inputs_mutex_);
     std::swap(packets_, pending_packets_);
+    std::swap(states_, pending_states_);
     std::swap(topology, pending_topology_);
   }
   if (topology != nullptr) {
@@ -117,6 +127,8 @@ Time PeerExchange::collect_frames(std::vector<OutgoingFrame>& frames) {
     sessions_->set_topology(*topology);
   }
   scheduler_->add_packets(packets_);
+  for (StatePacket& state : states_) scheduler_->add_state_packet(std::move(state));
+  states_.clear();
   const Time next_frame_time = scheduler_->take_due_frames(read_monotonic_clock(), packets_);
   return std::min(run_sessions(frames), next_frame_time);
 }
@@ -131,6 +143,7 @@ Time PeerExchange::run_sessions(std::vector<OutgoingFrame>& frames) {
     for (const NodeId peer : heard_peers_) sessions_->record_arrival(peer, now);
     heard_peers_.clear();
     deadline = sessions_->run_timers(now);
+    for (const OutgoingFrame& packet : packets_) sessions_->send_due_hello(packet.receiver, now);
   }
   for (OutgoingFrame& packet : packets_) {
     packet.header = sessions_->make_frame_header(packet.receiver, packet.lane);
@@ -148,6 +161,7 @@ void PeerExchange::receive_frames(std::vector<IncomingFrame>& frames) {
   // Indexed by PacketBatch::is_deferrable.
   std::array<std::shared_ptr<PacketBatch>, 2> batches;
   for (IncomingFrame& received_frame : frames) {
+    if (received_frame.lane == Lane::kReplication) scheduler_->record_epochs(received_frame.sender, now);
     const bool is_deferrable = received_frame.lane == Lane::kTransaction;
     std::shared_ptr<PacketBatch>& batch = batches[is_deferrable];
     if (batch == nullptr) {

@@ -47,14 +47,16 @@ class PeerExchange final : private SessionHost {
   // `topology` is a successor of the last one. The other arguments are those of Transport::update_cluster.
   void set_topology(std::shared_ptr<const Topology> topology, std::vector<TransportNode> nodes,
                     ClusterVersion active_version);
-  // Takes the bodies of `packets`, and clears the vector.
-  void send_packets(std::vector<OutgoingFrame>& packets);
+  // Takes the bodies of `packets`, and clears the vector. `state` may have no receivers. Both wait for
+  // flush_packets.
+  void send_packets(std::vector<OutgoingFrame>& packets, StatePacket state);
   // See PeerSessions::send_load_report.
   void send_load_report(NodeId receiver, std::string_view bytes);
   // Returns the reports that have arrived since the last call.
   std::vector<std::string> take_load_reports();
-  // See Transport::flush_frames.
-  void flush_packets() { transport_->flush_frames(); }
+  // Sends the waiting packets from the transport's thread, or from the calling one if `may_send` and that is
+  // sooner.
+  void flush_packets(bool may_send);
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
   // negative.
   Duration get_clock_error() const;
@@ -82,12 +84,14 @@ class PeerExchange final : private SessionHost {
   // Used only by the transport's callbacks, which run one at a time.
   std::optional<FrameScheduler> scheduler_;
   std::vector<OutgoingFrame> packets_;
+  std::vector<StatePacket> states_;
   // The senders of the datagrams since the last run_sessions.
   absl::flat_hash_set<NodeId> heard_peers_;
 
-  // Guards the next two members, and changes of transport_.
+  // Guards the next three members, and changes of transport_.
   std::mutex inputs_mutex_;
   std::vector<OutgoingFrame> pending_packets_;
+  std::vector<StatePacket> pending_states_;
   std::shared_ptr<const Topology> pending_topology_;
 
   // Guards the members up to the next blank line.

@@ -158,7 +158,8 @@ void WorkerDriver::apply_inputs(Worker& worker) {
 }
 
 void WorkerDriver::publish_outputs() {
-  if (!peer_packets_.empty()) sink_.send_to_peers(peer_packets_);
+  if (!peer_packets_.empty() || !state_packet_.receivers.empty())
+    sink_.send_to_peers(peer_packets_, std::exchange(state_packet_, {}));
   if (!local_packets_.empty())
     sink_.send_to_other_workers(config_.worker_index, make_local_batch(std::exchange(local_packets_, {})));
   for (size_t index = 0; index < answer_batches_.size(); ++index) {
@@ -185,6 +186,10 @@ void WorkerDriver::send_packet(NodeId receiver, Lane lane, std::string packet) {
 void WorkerDriver::send_large_packet(NodeId receiver, Lane lane,
                                      const std::shared_ptr<const SharedPacket>& packet) {
   queue_packet({.receiver = receiver, .lane = lane, .shared_body = packet});
+}
+
+void WorkerDriver::send_state_packet(std::span<const NodeId> receivers, std::string_view packet) {
+  state_packet_ = {config_.worker_index, {receivers.begin(), receivers.end()}, std::string(packet)};
 }
 
 void WorkerDriver::send_answer(ClientTag tag, const Answer& answer) {

@@ -11,6 +11,7 @@
 #include "base/object_memory.h"
 #include "protocol/worker.h"
 #include "server/runtime/answer_queue.h"
+#include "server/runtime/frame_scheduler.h"
 #include "server/runtime/packet_backlog.h"
 #include "server/runtime/queued_result_limit.h"
 #include "server/runtime/send_batch.h"
@@ -23,8 +24,9 @@ class WorkerOutputSink {
  public:
   virtual ~WorkerOutputSink() = default;
 
-  // Takes the bodies of `packets`, whose headers are empty, and clears the vector.
-  virtual void send_to_peers(std::vector<OutgoingFrame>& packets) = 0;
+  // Takes the bodies of `packets`, whose headers are empty, and clears the vector. `state` may have no
+  // receivers.
+  virtual void send_to_peers(std::vector<OutgoingFrame>& packets, StatePacket state) = 0;
   virtual void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) = 0;
   virtual void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) = 0;
   // See WorkerHost::save_cluster_version.
@@ -72,6 +74,7 @@ class WorkerDriver final : private WorkerHost {
   void send_packet(NodeId receiver, Lane lane, std::string packet) override;
   void send_large_packet(NodeId receiver, Lane lane,
                          const std::shared_ptr<const SharedPacket>& packet) override;
+  void send_state_packet(std::span<const NodeId> receivers, std::string_view packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
   void save_cluster_version(ClusterVersion version) override;
@@ -96,6 +99,7 @@ class WorkerDriver final : private WorkerHost {
   Inputs inputs_;
   std::vector<SharedPacketBatch> packet_batches_;
   std::vector<OutgoingFrame> peer_packets_;
+  StatePacket state_packet_;
   std::vector<OutgoingFrame> local_packets_;
   // Indexed by front-end thread.
   std::vector<AnswerBatch> answer_batches_;

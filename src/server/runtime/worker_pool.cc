@@ -171,10 +171,9 @@ void WorkerPool::signal_thread(size_t thread_index) {
 void WorkerPool::flush_outputs(std::optional<Time> tick, Time start) {
   const Time end = read_monotonic_clock();
   const TickClock::Flush flush = tick_clock_.finish_iteration(tick, start, end);
-  if (!flush.is_due) return;
-  workers_.flush_log(flush.next_deadline);
+  if (flush.is_due) workers_.flush_log(flush.next_deadline);
   // A thread without spare time leaves the sending to the transport's thread.
-  if (end - start < tick_clock_.get_period() * 3 / 4) workers_.flush_packets();
+  workers_.flush_packets(flush.is_due && end - start < tick_clock_.get_period() * 3 / 4);
 }
 
 }  // namespace tideline

@@ -23,8 +23,8 @@ class PooledWorkers {
   virtual Time run_iteration(size_t worker_index) = 0;
   // Starts the sync of all workers' log batches. See TickClock::Flush.
   virtual void flush_log(Time next_deadline) = 0;
-  // Sends all workers' packets from the calling thread, unless the transport's thread is about to.
-  virtual void flush_packets() = 0;
+  // Has all workers' packets sent: by the calling thread if `may_send` and the transport's would be later.
+  virtual void flush_packets(bool may_send) = 0;
 };
 
 class WorkerPool {
