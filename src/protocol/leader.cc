@@ -95,10 +95,9 @@ void Leader::plan_move() {
 void Leader::update_catch_up_index() {
   catch_up_index_ = replica_.log.get_synced_index() + 1;
   for (const FollowerLink& link : links_) {
-    // A copy that has nothing gets a snapshot.
-    if (link.get_match_index() > 0) {
-      catch_up_index_ = std::min(catch_up_index_, link.get_match_index() + 1);
-    } else if (!link.has_answered() && !link.is_learner()) {
+    if (link.get_catch_up_base() > 0) {
+      catch_up_index_ = std::min(catch_up_index_, link.get_catch_up_base() + 1);
+    } else if (!link.has_answered() && (!link.is_learner() || link.has_recent_contact())) {
       catch_up_index_ = std::min(catch_up_index_, inherited_catch_up_index_);
     }
   }
@@ -111,14 +110,6 @@ void Leader::handle_follower_status(NodeId sender, const FollowerStatus& status)
   if (link == nullptr) return;
   link->handle_follower_status(status);
   quorum_.handle_follower_status(sender, status);
-}
-
-void Leader::handle_snapshot_request(NodeId sender, const SnapshotRequest& request) {
-  if (FollowerLink* link = find_link(sender)) link->handle_snapshot_request(request);
-}
-
-void Leader::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
-  if (FollowerLink* link = find_link(event.follower)) link->on_snapshot_chunk_read(event);
 }
 
 void Leader::on_log_read(const LogRead& read) {
@@ -235,7 +226,11 @@ void Leader::on_heartbeat() {
                              std::chrono::duration<double>(context_.options.heartbeat_interval).count();
   epoch_bytes_per_second_ += (recent_rate - epoch_bytes_per_second_) / 8;
   synchronize_links();
-  for (FollowerLink& link : links_) link.on_heartbeat();
+  std::vector<NodeId> snapshot_sources{context_.node};
+  for (const FollowerLink& link : links_) {
+    if (link.has_caught_up() && !link.is_learner()) snapshot_sources.push_back(link.get_node());
+  }
+  for (FollowerLink& link : links_) link.on_heartbeat(snapshot_sources);
   quorum_.on_heartbeat();
   plan_move();
   update_catch_up_index();
@@ -289,8 +284,10 @@ EpochIndex Leader::get_replicated_index() const {
 void Leader::describe_state(ReplicaStatus& status) const {
   status.placement = quorum_.describe_placement();
   for (const FollowerLink& link : links_) {
-    if (link.is_learner())
-      status.placement.learner_lag_epochs = replica_.log.get_last_index() - link.get_match_index();
+    if (!link.is_learner()) continue;
+    status.placement.learner_lag_epochs = replica_.log.get_last_index() - link.get_match_index();
+    status.placement.snapshot_sent_bytes = link.get_snapshot_progress().received_bytes;
+    status.placement.snapshot_total_bytes = link.get_snapshot_progress().total_bytes;
   }
   status.replication_lag = lag_monitor_.get_lag();
   status.is_pinned = handover_.is_pinned();

@@ -45,8 +45,6 @@ class Leader : private OpenRecordVisitor {
   void handle_bound_reply(NodeId sender, const BoundReply& reply) {
     quorum_.handle_bound_reply(sender, reply);
   }
-  void handle_snapshot_request(NodeId sender, const SnapshotRequest& request);
-  void on_snapshot_chunk_read(const SnapshotChunkRead& event);
   void on_log_read(const LogRead& read);
   void on_read_completed(ReadCompleted& read) { executor_.finish_read(read); }
   void on_new_term(ShardId shard, Term term) {

@@ -117,11 +117,11 @@ void Replica::route_message(NodeId sender, const TakeOver& take_over) {
 }
 
 void Replica::route_message(NodeId sender, const SnapshotRequest& request) {
-  if (leader_ != nullptr) leader_->handle_snapshot_request(sender, request);
+  snapshot_server_.handle_request(sender, request);
 }
 
 void Replica::route_message(NodeId sender, const SnapshotChunk& chunk) {
-  if (leader_ == nullptr && sender == state_.election.get_leader()) follower_.handle_snapshot_chunk(chunk);
+  if (leader_ == nullptr) follower_.handle_snapshot_chunk(sender, chunk);
 }
 
 void Replica::route_message(NodeId sender, const CutRequest& /*request*/) {
@@ -213,6 +213,7 @@ void Replica::advance_replica() {
   staleness_prober_.advance_bounds();
   state_.incarnation.advance_admission(state_.applier.get_durable_index());
   follower_.send_acknowledgements();
+  snapshot_server_.serve_requests();
   if (leader_ != nullptr) leader_->replicate_epochs();
   synchronize_role();
   evict_epochs();

@@ -10,6 +10,7 @@
 #include "protocol/messages/replication.h"
 #include "protocol/messages/snapshot_read.h"
 #include "protocol/messages/status.h"
+#include "protocol/replication/snapshot_server.h"
 #include "protocol/replication/successor_election.h"
 #include "protocol/replication/tail_transfer.h"
 #include "protocol/snapshot/staleness_prober.h"
@@ -109,9 +110,7 @@ class Replica {
   void route_message(NodeId sender, const AgeProbe& probe) { staleness_prober_.handle_probe(sender, probe); }
   void route_message(NodeId sender, const AgeReply& reply) { staleness_prober_.handle_reply(sender, reply); }
   void route_event(ReadCompleted& read);
-  void route_event(const SnapshotChunkRead& event) {
-    if (leader_ != nullptr) leader_->on_snapshot_chunk_read(event);
-  }
+  void route_event(const SnapshotChunkRead& event) { snapshot_server_.on_chunk_read(event); }
   void route_event(const SnapshotChunkStored& event) { follower_.on_snapshot_chunk_stored(event); }
   void route_event(const SnapshotInstalled& event) { follower_.on_snapshot_installed(event); }
   void route_event(const DigestComputed& event) {
@@ -135,6 +134,7 @@ class Replica {
   const ReplicationContext context_;
   ReplicaState state_;
   Follower follower_;
+  SnapshotServer snapshot_server_{state_};
   TailTransfer tail_transfer_;
   SuccessorElection successor_election_;
   StalenessProber staleness_prober_;

@@ -219,7 +219,7 @@ TEST_F(CatchUpWithSnapshotSpace, SmallVolumeOfTheLogCausesNoSnapshot) {
 class CatchUpWithSlowSnapshot : public CatchUpSpaceScenario {
   void configure_cluster(ClusterSpec& spec) override {
     spec.disk.truncation_rate = 0;
-    spec.disk.snapshot_chunk_bytes = 256;
+    spec.disk.snapshot_chunk_bytes = 16;
   }
 };
 

@@ -1,4 +1,6 @@
 // Packets that wait for a link stay within the memory limits of their node.
+#include <deque>
+
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -12,16 +14,19 @@ class SnapshotChunkMemory : public SnapshotScenario {
   }
 };
 
-TEST_F(SnapshotChunkMemory, LeaderReadsNoChunkWhileThePoolIsFull) {
+TEST_F(SnapshotChunkMemory, NoCopyReadsAChunkWhileItsPoolIsFull) {
   get_node(kFrankfurt).crash_process();
   write_and_truncate(kVirginia, 64);
   const EpochIndex written_index = get_leader_status(kVirginia).applied_index;
-  auto& pool = const_cast<MemoryPool&>(get_node(kVirginia).get_process()->get_memory().epoch_packets);
-  MemoryCharge chunks_of_other_shards(pool, kFrankfurt, pool.get_limit_bytes());
+  std::deque<MemoryCharge> chunks_of_other_shards;
+  for (const NodeId source : {kVirginia, kOregon}) {
+    auto& pool = const_cast<MemoryPool&>(get_node(source).get_process()->get_memory().epoch_packets);
+    chunks_of_other_shards.emplace_back(pool, kFrankfurt, pool.get_limit_bytes());
+  }
   get_node(kFrankfurt).start_process();
   run_for(10s);
   EXPECT_LT(get_status(kFrankfurt, kVirginia).applied_index, written_index);
-  chunks_of_other_shards.set_bytes(0);
+  chunks_of_other_shards.clear();
   wait_until([&] { return get_status(kFrankfurt, kVirginia).applied_index >= written_index; }, 10s);
 }
 

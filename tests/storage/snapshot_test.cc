@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "ports/chunk_demand.h"
 #include "storage/store/snapshot_format.h"
 #include "storage/table/manifest.h"
 #include "storage/test_node.h"
@@ -130,6 +131,27 @@ TEST_F(SnapshotTest, ARequestBeyondTheCheckpointMakesOneDue) {
   EXPECT_FALSE(leader_.get_store().is_checkpoint_due());
   finish_transfer(leader_, 9);
   EXPECT_EQ(checkpoint_.index, 9U);
+}
+
+TEST_F(SnapshotTest, ServesLaterChunksOfOneRequestAndCountsTheirBytes) {
+  ASSERT_FALSE(store_chunk(fetch_chunk(leader_)));
+  const std::string request = follower_.get_store().get_snapshot_request();
+  ChunkDemand demand;
+  ASSERT_TRUE(decode(request, demand));
+  EXPECT_GT(demand.total_bytes, 5'000'000U);
+  std::vector<std::string> chunks;
+  for (; demand.skipped_chunk_count < 3; ++demand.skipped_chunk_count) {
+    leader_.get_store().serve_snapshot_request(1, 1, encode(demand));
+    chunks.push_back(std::get<SnapshotChunkRead>(leader_.wait_for_event()).chunk);
+  }
+  for (size_t index = 0; index < 2; ++index) {
+    ASSERT_FALSE(store_chunk(chunks[index]));
+    const std::string next_request = follower_.get_store().get_snapshot_request();
+    ASSERT_TRUE(decode(next_request, demand));
+    EXPECT_EQ(demand.received_bytes, (index + 1) * demand.chunk_bytes);
+  }
+  EXPECT_TRUE(store_chunk(chunks[2]));
+  EXPECT_EQ(follower_.compute_digest(), leader_.compute_digest());
 }
 
 TEST_F(SnapshotTest, IgnoresASnapshotBelowMinIndex) {

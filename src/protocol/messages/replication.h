@@ -168,6 +168,15 @@ struct Append {
   TIDELINE_FIELDS(term, stream, previous_index, previous_term, epoch_term, payload, is_missed)
 };
 
+// Of the snapshot that a follower is receiving.
+struct SnapshotProgress {
+  // It will need the epochs after this index at most.
+  EpochIndex min_index = 0;
+  uint64_t received_bytes = 0;
+  uint64_t total_bytes = 0;
+  TIDELINE_FIELDS(min_index, received_bytes, total_bytes)
+};
+
 // Serves flow control, and the quorums that the leader counts.
 struct FollowerStatus {
   static constexpr MessageSchema kSchema{31, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
@@ -192,9 +201,10 @@ struct FollowerStatus {
   bool is_handover_eligible = false;
   // HeartbeatDelay::get_average.
   uint32_t heartbeat_delay_us = 0;
+  SnapshotProgress snapshot;
   TIDELINE_FIELDS(term, match_index, rejected_stream, conflict_index, conflict_term, synced_index, identity,
                   is_congested, requests_snapshot, accepts_leadership, awaits_admission, is_handover_eligible,
-                  heartbeat_delay_us)
+                  heartbeat_delay_us, snapshot)
 };
 
 // The leader has stepped down, and the receiver should campaign if it has the log up to last_index.
@@ -215,19 +225,31 @@ struct SnapshotOffer {
 
   Term term = 0;
   EpochIndex missing_index = 0;
-  TIDELINE_FIELDS(term, missing_index)
+  // A recent epoch that the leader has applied. A snapshot must include it, so that the log continues it.
+  EpochIdentity min_epoch;
+  // The copies that can send one.
+  std::vector<NodeId> sources;
+  TIDELINE_FIELDS(term, missing_index, min_epoch, sources)
 };
 
+// To any replica. See SnapshotFetcher.
 struct SnapshotRequest {
   static constexpr MessageSchema kSchema{35, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+  // 32 MiB fill 150 MB/s over a round trip of 200 ms.
+  static constexpr size_t kMaxPendingCount = 16;
 
   uint64_t sequence = 0;
+  // The sender awaits no earlier chunk.
+  bool is_first = false;
+  EpochIdentity min_epoch;
   std::string_view request;
-  TIDELINE_FIELDS(sequence, request)
+  TIDELINE_FIELDS(sequence, is_first, min_epoch, request)
 };
 
 struct SnapshotChunk {
   static constexpr MessageSchema kSchema{36, Route::kReplica, Lane::kControl, Relay::kNever, kVersion5};
+  // About the size of a chunk.
+  static constexpr size_t kChargedBytes = size_t{2} << 20;
 
   uint64_t sequence = 0;
   std::string_view chunk;

@@ -3,12 +3,9 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kOfferLifetime = std::chrono::seconds(2);
-constexpr Duration kChunkTimeout = std::chrono::seconds(1);
 // Shorter waits end with the next measurement of the disk, or with a checkpoint.
 constexpr Duration kMaxSpaceWait = std::chrono::seconds(5);
 constexpr Duration kMaxShardStall = std::chrono::seconds(1);
-constexpr int kMaxChunkBackoffExponent = 4;
 
 }  // namespace
 
@@ -25,9 +22,6 @@ void Follower::synchronize_term() {
   if (early_snapshot_ == EarlySnapshot::kRequested) early_snapshot_ = EarlySnapshot::kUntried;
   reported_synced_index_ = 0;
   pending_bound_.reset();
-  offer_expiry_ = context_.clock.now;
-  chunk_deadline_ = context_.clock.now;
-  chunk_timeout_count_ = 0;
 }
 
 void Follower::restart_space_accounting() {
@@ -96,7 +90,7 @@ void Follower::handle_append(const Append& append) {
   std::exchange(is_catching_up_, false) ? charge_missed_epoch(append.payload.size())
                                         : restart_space_accounting();
   // Its files and its reservation would leave no room to compact what the log brings instead.
-  if (std::exchange(may_have_partial_snapshot_, false)) replica_.store.discard_partial_snapshot();
+  fetcher_.discard_snapshot();
   offered_bytes_ = 0;
   space_wait_start_ = context_.clock.now;
   if (log.get_term(index) != append.epoch_term) {
@@ -143,7 +137,8 @@ void Follower::send_status(NodeId leader) {
           .accepts_leadership = accepts_leadership(),
           .awaits_admission = !replica_.incarnation.is_admitted(),
           .is_handover_eligible = replica_.health.is_handover_eligible(context_.clock.now),
-          .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.get_average().count())});
+          .heartbeat_delay_us = static_cast<uint32_t>(context_.heartbeat_delay.get_average().count()),
+          .snapshot = fetcher_.get_progress()});
 }
 
 void Follower::handle_bound_request(NodeId sender, const BoundRequest& request) {
@@ -172,6 +167,7 @@ void Follower::send_acknowledgements() {
 
 void Follower::on_heartbeat() {
   record_shard_progress();
+  fetcher_.on_heartbeat();
   const NodeId leader = replica_.election.get_leader();
   if (leader != kNoNode && leader != context_.node) send_status(leader);
 }
@@ -179,48 +175,25 @@ void Follower::on_heartbeat() {
 void Follower::handle_snapshot_offer(const SnapshotOffer& offer) {
   synchronize_term();
   if (offer.missing_index <= match_index_) return;
-  if (!is_receiving_snapshot()) replica_.report_event("started to receive a snapshot");
-  offer_expiry_ = context_.clock.now + kOfferLifetime;
-  if (is_storing_chunk_ || context_.clock.now < chunk_deadline_) return;
-  request_chunk();
-  ++chunk_timeout_count_;
-}
-
-void Follower::request_chunk() {
-  const NodeId leader = replica_.election.get_leader();
-  if (leader == kNoNode || leader == context_.node) return;
-  chunk_deadline_ = context_.clock.now + (kChunkTimeout + 2 * context_.cluster_view.get_round_trip(leader)) *
-                                             (1 << std::min(chunk_timeout_count_, kMaxChunkBackoffExponent));
-  const std::string request = replica_.store.get_snapshot_request();
-  context_.outbox.send_message(leader, replica_.shard, SnapshotRequest{chunk_sequence_, request});
-}
-
-void Follower::handle_snapshot_chunk(const SnapshotChunk& chunk) {
-  synchronize_term();
-  if (is_storing_chunk_ || !is_receiving_snapshot() || chunk.sequence != chunk_sequence_) return;
-  is_storing_chunk_ = true;
-  may_have_partial_snapshot_ = true;
-  ++chunk_sequence_;
-  chunk_timeout_count_ = std::max(chunk_timeout_count_ - 1, 0);
-  replica_.store.store_snapshot_chunk(replica_.applier.get_applied_index() + 1, chunk.chunk);
+  fetcher_.handle_offer(offer);
 }
 
 void Follower::on_snapshot_chunk_stored(const SnapshotChunkStored& event) {
   if (event.lacks_space && early_snapshot_ == EarlySnapshot::kRequested)
     early_snapshot_ = EarlySnapshot::kTooLarge;
-  is_storing_chunk_ = false;
-  if (is_receiving_snapshot()) request_chunk();
+  fetcher_.on_chunk_stored();
 }
 
 void Follower::on_snapshot_installed(const SnapshotInstalled& event) {
   synchronize_term();
-  is_storing_chunk_ = false;
-  offer_expiry_ = context_.clock.now;
-  chunk_deadline_ = context_.clock.now;
+  fetcher_.on_snapshot_installed();
   is_catching_up_ = false;
   offered_bytes_ = 0;
   restart_space_accounting();
   replica_.applier.restart_from_snapshot(event.checkpoint);
+  // The source may follow a later leader.
+  replica_.election.observe_term(replica_.log.get_last_term());
+  synchronize_term();
   match_index_ = std::max(match_index_, event.checkpoint.index);
   ++context_.counters.snapshots_installed;
   replica_.report_event("installed a snapshot");

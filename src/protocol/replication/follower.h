@@ -3,6 +3,7 @@
 
 #include "protocol/messages/replication.h"
 #include "protocol/replication/replica_state.h"
+#include "protocol/replication/snapshot_fetcher.h"
 
 namespace tideline {
 
@@ -13,7 +14,10 @@ class Follower {
 
   void handle_append(const Append& append);
   void handle_snapshot_offer(const SnapshotOffer& offer);
-  void handle_snapshot_chunk(const SnapshotChunk& chunk);
+  // `sender` need not be the leader.
+  void handle_snapshot_chunk(NodeId sender, const SnapshotChunk& chunk) {
+    fetcher_.handle_chunk(sender, chunk);
+  }
   void on_snapshot_chunk_stored(const SnapshotChunkStored& event);
   void on_snapshot_installed(const SnapshotInstalled& event);
 
@@ -32,10 +36,10 @@ class Follower {
   void limit_match_index(EpochIndex index) { match_index_ = std::min(match_index_, index); }
 
   // While true, the store must not be written.
-  bool is_storing_chunk() const { return is_storing_chunk_; }
-  bool is_receiving_snapshot() const { return is_storing_chunk_ || context_.clock.now < offer_expiry_; }
+  bool is_storing_chunk() const { return fetcher_.is_storing_chunk(); }
+  bool is_receiving_snapshot() const { return fetcher_.is_active(); }
   bool can_campaign() const {
-    return !context_.is_stopping && !is_storing_chunk_ && replica_.can_lead() &&
+    return !context_.is_stopping && !is_storing_chunk() && replica_.can_lead() &&
            replica_.election.can_be_elected() && replica_.has_link_to_peer();
   }
   // True if the replica can take over without a backlog, at the latest once it is admitted.
@@ -56,7 +60,6 @@ class Follower {
   EarlySnapshot get_early_snapshot() const;
   bool lacks_catch_up_space() const;
   bool is_congested() const;
-  void request_chunk();
   EpochIndex get_synced_index() const { return std::min(match_index_, replica_.log.get_synced_index()); }
 
   ReplicaState& replica_;
@@ -86,13 +89,7 @@ class Follower {
   // The sender and the request that get a reply once the vote state is synced.
   std::optional<std::pair<NodeId, BoundRequest>> pending_bound_;
 
-  Time offer_expiry_;
-  uint64_t chunk_sequence_ = 0;
-  Time chunk_deadline_;
-  int chunk_timeout_count_ = 0;
-  bool is_storing_chunk_ = false;
-  // One may be left from before the node's start.
-  bool may_have_partial_snapshot_ = true;
+  SnapshotFetcher fetcher_{replica_};
 };
 
 }  // namespace tideline

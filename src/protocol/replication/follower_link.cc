@@ -18,8 +18,6 @@ constexpr Duration kHomeTargetQueueDelay = milliseconds(400);
 constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
 constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
 constexpr Duration kFlushSlack = milliseconds(15);
-// About the size of a snapshot chunk.
-constexpr size_t kChunkChargeBytes = size_t{2} << 20;
 constexpr Duration kCapacityPollInterval = milliseconds(2);
 
 }  // namespace
@@ -30,7 +28,6 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
       node_(node),
       term_(replica.election.get_term()),
       next_index_(replica.log.get_last_index() + 1),
-      chunk_charge_(context_.memory.epoch_packets, node),
       last_contact_(context_.clock.now),
       last_unhealthy_(context_.clock.now) {
   status_.accepts_leadership = true;
@@ -42,6 +39,8 @@ void FollowerLink::handle_follower_status(const FollowerStatus& status) {
   // A follower that does not hear its leader still sends statuses.
   if (context_.cluster_view.is_connected(node_)) last_contact_ = context_.clock.now;
   match_index_ = std::min(status.match_index, replica_.log.get_last_index());
+  if (status.snapshot.min_index > 0) snapshot_index_ = status.snapshot.min_index;
+  if (snapshot_index_ <= match_index_) snapshot_index_ = 0;
   const size_t previous_in_flight_bytes = in_flight_bytes_;
   for (; !in_flight_.empty() && in_flight_.front().index <= match_index_; in_flight_.pop_front()) {
     in_flight_bytes_ -= in_flight_.front().byte_count;
@@ -65,8 +64,6 @@ void FollowerLink::restart_stream(EpochIndex next_index) {
   in_flight_bytes_ = 0;
   is_reading_log_ = false;
   needs_snapshot_ = false;
-  chunk_request_.reset();
-  chunk_charge_.set_bytes(0);
   mode_ = Mode::kLive;
 }
 
@@ -127,7 +124,6 @@ void FollowerLink::send_append(const Epoch* epoch) {
 }
 
 void FollowerLink::send_epochs() {
-  serve_chunk_request();
   if (mode_ == Mode::kFlushing) {
     if (!context_.clock.is_due(flush_end_time_)) return;
     mode_ = Mode::kLive;
@@ -166,37 +162,18 @@ void FollowerLink::on_log_read(const LogRead& read) {
   needs_snapshot_ = next_index_ == read.first_index;
 }
 
-void FollowerLink::on_heartbeat() {
+void FollowerLink::on_heartbeat(const std::vector<NodeId>& snapshot_sources) {
   if (!can_lead()) last_unhealthy_ = context_.clock.now;
   if (needs_snapshot_) {
-    context_.outbox.send_message(node_, replica_.shard, SnapshotOffer{term_, next_index_});
+    const EpochIndex applied_index = replica_.applier.get_applied_index();
+    const EpochIdentity min_epoch = replica_.log.get_epoch_identity(
+        snapshot_index_ > 0 ? std::min(snapshot_index_, applied_index) : applied_index);
+    context_.outbox.send_message(node_, replica_.shard,
+                                 SnapshotOffer{term_, next_index_, min_epoch, snapshot_sources});
   } else if (match_index_ + 1 < next_index_) {
     // If the last epochs were lost, no later one reveals the gap.
     send_append(nullptr);
   }
-}
-
-void FollowerLink::handle_snapshot_request(const SnapshotRequest& request) {
-  if (!needs_snapshot_) return;
-  chunk_sequence_ = request.sequence;
-  chunk_request_ = request.request;
-  chunk_charge_.set_bytes(0);
-  serve_chunk_request();
-}
-
-void FollowerLink::serve_chunk_request() {
-  if (!chunk_request_) return;
-  if (!context_.outbox.has_capacity(node_, Lane::kBulk))
-    return context_.clock.request_wakeup(context_.clock.now + kCapacityPollInterval);
-  chunk_charge_.set_bytes(kChunkChargeBytes);
-  replica_.store.serve_snapshot_request(node_, next_index_, *chunk_request_);
-  chunk_request_.reset();
-}
-
-void FollowerLink::on_snapshot_chunk_read(const SnapshotChunkRead& event) {
-  chunk_charge_.set_bytes(0);
-  context_.outbox.send_message(node_, replica_.shard, SnapshotChunk{chunk_sequence_, event.chunk},
-                               Lane::kBulk);
 }
 
 bool FollowerLink::has_caught_up() const {

@@ -1,4 +1,5 @@
-// A leader's stream of epochs to one follower, from memory, from the disk log, or as a snapshot.
+// A leader's stream of epochs to one follower, from memory or from the disk log. If the log lacks them, the
+// follower is offered a snapshot.
 //
 // Epochs that are already durable travel in Lane::kBulk, so a follower's catch-up uses only spare capacity
 // and does not delay the epochs of other shards.
@@ -16,17 +17,19 @@ class FollowerLink {
   FollowerLink(ReplicaState& replica, NodeId node);
 
   void handle_follower_status(const FollowerStatus& status);
-  void handle_snapshot_request(const SnapshotRequest& request);
-  void on_snapshot_chunk_read(const SnapshotChunkRead& event);
   void on_log_read(const LogRead& read);
 
   // Sends the epochs that flow control allows.
   void send_epochs();
-  void on_heartbeat();
+  // `snapshot_sources` are the copies that are up to date.
+  void on_heartbeat(const std::vector<NodeId>& snapshot_sources);
 
   NodeId get_node() const { return node_; }
   const ReplicaIdentity& get_identity() const { return status_.identity; }
   EpochIndex get_match_index() const { return match_index_; }
+  const SnapshotProgress& get_snapshot_progress() const { return status_.snapshot; }
+  // Returns the index after which the follower needs the log, or 0 if it has yet to start a snapshot.
+  EpochIndex get_catch_up_base() const { return std::max(match_index_, snapshot_index_); }
   Time get_last_contact() const { return last_contact_; }
   bool has_recent_contact() const {
     return context_.clock.now - last_contact_ < context_.options.election_timeout;
@@ -72,8 +75,6 @@ class FollowerLink {
   // Returns false, and requests a wakeup, if the node lacks the memory to queue `byte_count` more bytes.
   bool check_queue_capacity(size_t byte_count);
   size_t get_window_bytes() const;
-  // Starts to read the requested chunk once the node has the memory to queue it.
-  void serve_chunk_request();
   void start_catch_up();
   // Called when a status has acknowledged `acknowledged_bytes`.
   void advance_catch_up(size_t acknowledged_bytes);
@@ -90,10 +91,8 @@ class FollowerLink {
   size_t in_flight_bytes_ = 0;
   bool is_reading_log_ = false;
   bool needs_snapshot_ = false;
-  uint64_t chunk_sequence_ = 0;
-  std::optional<std::string> chunk_request_;
-  // For the chunk that the store is reading.
-  MemoryCharge chunk_charge_;
+  // SnapshotProgress::min_index of the last transfer. A follower that restarts resumes with it.
+  EpochIndex snapshot_index_ = 0;
 
   Mode mode_ = Mode::kLive;
   size_t catch_up_window_bytes_ = 0;

@@ -1,4 +1,4 @@
-// The messages of a snapshot transfer. Each is sent in an envelope.
+// The messages of a snapshot transfer. Each is sent in an envelope, and a request inside a ChunkDemand.
 //
 // A snapshot is a set of files: an encoded Manifest, and the tables that it names. The receiver asks for the
 // ranges that it lacks, so a transfer resumes and reuses earlier files.
@@ -15,7 +15,7 @@
 namespace tideline {
 
 constexpr size_t kSnapshotChunkBytes = size_t{2} << 20;
-constexpr size_t kMaxSnapshotRangeCount = 256;
+constexpr size_t kMaxSnapshotRangeCount = 1024;
 // Stands for the manifest where a message has a table_id.
 constexpr uint64_t kManifestId = 0;
 

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "ports/chunk_demand.h"
+
 namespace tideline {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr uint64_t kMaxManifestBytes = uint64_t{1} << 30;
 // epochs.
 constexpr std::chrono::seconds kWaitingManifestLifetime(5);
 constexpr std::chrono::minutes kWarningInterval(1);
+// A request names the tables for this many bytes, which is more than the protocol asks for at once.
+constexpr uint64_t kMaxRequestedBytes = 32 * kSnapshotChunkBytes;
 
 bool has_ordered_rows(const Table& table) {
   const std::unique_ptr<RowCursor> cursor = make_table_cursor({&table}, kAllKeys, /*is_sequential=*/true);
@@ -51,9 +55,7 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
 }
 
 bool SnapshotReceiver::reserve_space() {
-  uint64_t missing_bytes = 0;
-  for (const auto& [table_id, table] : transfer_.missing_tables)
-    missing_bytes += table.info.size - table.received_size;
+  const uint64_t missing_bytes = transfer_.missing_bytes;
   // The disk reserve has room for a second copy of a replica, so one transfer may use it. Others start only
   // above it, because the cluster refuses writes below it.
   const uint64_t min_free_bytes = context_.get_min_free_bytes(missing_bytes);
@@ -93,11 +95,19 @@ void SnapshotReceiver::remove_incoming_tables(const Path& store_directory) {
 std::string SnapshotReceiver::make_request() const {
   FileRequest request{transfer_.manifest_checksum, {}};
   if (!transfer_.manifest) request.ranges.push_back({kManifestId, transfer_.manifest_bytes.size()});
+  uint64_t requested_bytes = 0;
   for (const auto& [table_id, table] : transfer_.missing_tables) {
-    if (is_waiting_ || request.ranges.size() == kMaxSnapshotRangeCount) break;
+    if (is_waiting_ || request.ranges.size() == kMaxSnapshotRangeCount ||
+        requested_bytes >= kMaxRequestedBytes)
+      break;
     request.ranges.push_back({table_id, table.received_size});
+    requested_bytes += table.info.size - table.received_size;
   }
-  return wrap_in_envelope(encode(request));
+  const std::string missing_data = wrap_in_envelope(encode(request));
+  return encode(ChunkDemand{.received_bytes = transfer_.total_bytes - transfer_.missing_bytes,
+                            .total_bytes = transfer_.total_bytes,
+                            .chunk_bytes = kSnapshotChunkBytes,
+                            .missing_data = missing_data});
 }
 
 bool SnapshotReceiver::is_idle(std::chrono::milliseconds timeout) const {
@@ -136,6 +146,7 @@ void SnapshotReceiver::find_missing_tables() {
       [&](const auto& table) { live_tables[table->get_info().table_id] = table; });
   absl::flat_hash_set<std::string> needed_names;
   visit_table_infos(*transfer_.manifest, [&](const TableInfo& info) {
+    transfer_.total_bytes += info.size;
     const auto live_table = live_tables.find(info.table_id);
     if (live_table != live_tables.end() && live_table->second->get_info().checksum == info.checksum) {
       transfer_.local_tables.insert(*live_table);
@@ -144,7 +155,9 @@ void SnapshotReceiver::find_missing_tables() {
     const Path path = get_table_path(directory_, info.table_id);
     needed_names.insert(path.filename());
     IncomingTable table{info, path_exists(path) ? get_file_size(path) : 0};
-    if (!finish_table(table)) transfer_.missing_tables.emplace(info.table_id, std::move(table));
+    if (finish_table(table)) return;
+    transfer_.missing_bytes += info.size - table.received_size;
+    transfer_.missing_tables.emplace(info.table_id, std::move(table));
   });
   for (const std::string& name : list_directory(directory_)) {
     if (!needed_names.contains(name)) remove_path(directory_ / name);
@@ -157,8 +170,14 @@ void SnapshotReceiver::store_table_piece(const FileChunk::Piece& piece) {
   File file(context_.file_system, get_table_path(directory_, piece.table_id), O_WRONLY | O_CREAT);
   file.write_bytes(piece.bytes, piece.offset);
   file.write_back(piece.offset, piece.bytes.size());
-  entry->second.received_size += piece.bytes.size();
-  if (finish_table(entry->second)) transfer_.missing_tables.erase(entry);
+  IncomingTable& table = entry->second;
+  transfer_.missing_bytes -= table.info.size - table.received_size;
+  table.received_size += piece.bytes.size();
+  if (finish_table(table)) {
+    transfer_.missing_tables.erase(entry);
+  } else {
+    transfer_.missing_bytes += table.info.size - table.received_size;
+  }
 }
 
 bool SnapshotReceiver::finish_table(IncomingTable& table) {

@@ -55,6 +55,9 @@ class SnapshotReceiver {
     // The tables that the store already has. Holding them keeps their files.
     std::map<uint64_t, std::shared_ptr<Table>> local_tables;
     std::chrono::steady_clock::time_point manifest_time;
+    // Of all tables, and of what missing_tables lack.
+    uint64_t total_bytes = 0;
+    uint64_t missing_bytes = 0;
   };
 
   static Path get_incoming_directory(const Path& store_directory) { return store_directory / "incoming"; }

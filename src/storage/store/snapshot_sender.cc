@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 
+#include "ports/chunk_demand.h"
+
 namespace tideline {
 
 std::string SnapshotSender::read_chunk(NodeId follower, EpochIndex min_index,
                                        std::string_view request_bytes) {
   FileRequest request;
-  if (!decode_snapshot_message(request_bytes, request)) request = {};
+  ChunkDemand demand;
+  if (!decode(request_bytes, demand) || !decode_snapshot_message(demand.missing_data, request)) request = {};
   request.ranges.resize(std::min(request.ranges.size(), kMaxSnapshotRangeCount));
   PinnedSnapshot& snapshot = snapshots_[follower];
   if (snapshot.manifest.empty() || snapshot.manifest_checksum != request.manifest_checksum ||
@@ -16,13 +19,22 @@ std::string SnapshotSender::read_chunk(NodeId follower, EpochIndex min_index,
   }
   if (snapshot.manifest_checksum != request.manifest_checksum) {
     request.ranges = {{kManifestId, 0}};
+    demand.skipped_chunk_count = 0;
   }
   snapshot.last_request_time = std::chrono::steady_clock::now();
 
   FileChunk chunk{snapshot.index, snapshot.manifest_checksum, snapshot.manifest.size(), {}};
   size_t total_size = 0;
-  for (const FileRequest::Range& range : request.ranges) {
+  uint64_t skipped_bytes = uint64_t{demand.skipped_chunk_count} * kSnapshotChunkBytes;
+  for (FileRequest::Range& range : request.ranges) {
     if (total_size == kSnapshotChunkBytes) break;
+    if (const auto table = snapshot.tables.find(range.table_id); table != snapshot.tables.end()) {
+      const uint64_t size = table->second->get_info().size;
+      const uint64_t byte_count = std::min(skipped_bytes, size - std::min(size, range.offset));
+      skipped_bytes -= byte_count;
+      range.offset += byte_count;
+      if (range.offset >= size) continue;
+    }
     chunk.pieces.push_back(
         {range.table_id, range.offset, read_range(snapshot, range, kSnapshotChunkBytes - total_size)});
     total_size += chunk.pieces.back().bytes.size();

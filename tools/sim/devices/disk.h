@@ -34,8 +34,8 @@ struct DiskProfile {
   size_t snapshot_chunk_bytes = 4096;
   // If false, a store takes no chunk of a snapshot, like a real one that waits for disk space.
   bool has_snapshot_space = true;
-  // A truncation also keeps the epochs that a follower has needed within this time. Zero models a log that
-  // has no spare disk space for them.
+  // A truncation also keeps the epochs that a follower has needed within this time, and those of
+  // Log::set_catch_up_index. Zero models a log that has no spare disk space for them.
   Duration catch_up_timeout{0};
 };
 
@@ -65,6 +65,8 @@ class EpochRun {
 struct PartialSnapshot {
   uint64_t id = 0;
   std::string bytes;
+  uint64_t total_bytes = 0;
+  uint64_t chunk_bytes = 0;
 };
 
 struct ShardDisk {

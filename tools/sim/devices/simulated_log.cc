@@ -86,6 +86,9 @@ void NodeLog::truncate_epochs(ShardId shard, EpochIndex index) {
     return context_.environment.get_time() - entry.second >= context_.profile.catch_up_timeout;
   });
   if (!retention_times.empty()) index = std::min(index, retention_times.begin()->first - 1);
+  if (const auto entry = catch_up_indexes_.find(shard);
+      entry != catch_up_indexes_.end() && context_.profile.catch_up_timeout > Duration(0))
+    index = std::min(index, entry->second - 1);
   context_.disk.shards[shard].epochs.truncate_through(index);
 }
 

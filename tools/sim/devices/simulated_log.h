@@ -46,6 +46,7 @@ class NodeLog {
 
   // A follower will need the shard's epochs from `first_index` on.
   void retain_epochs(ShardId shard, EpochIndex first_index);
+  void set_catch_up_index(ShardId shard, EpochIndex first_index) { catch_up_indexes_[shard] = first_index; }
   // Removes the epochs through `index` from the disk, except those that are retained.
   void truncate_epochs(ShardId shard, EpochIndex index);
 
@@ -63,6 +64,7 @@ class NodeLog {
 
   const StorageContext& context_;
   std::map<ShardId, ShardTail> tails_;
+  std::map<ShardId, EpochIndex> catch_up_indexes_;
   std::map<ShardId, VoteState> recovered_vote_states_;
   std::deque<LogBatch> unsynced_batches_;
 };
@@ -82,6 +84,9 @@ class SimulatedLog final : public Log {
   LogSequence get_synced_sequence() const override { return context_.disk.log_sequence; }
   Duration get_sync_latency() const override { return context_.profile.max_sync_time * 3 / 4; }
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override;
+  void set_catch_up_index(ShardId shard, EpochIndex first_index) override {
+    node_log_.set_catch_up_index(shard, first_index);
+  }
   std::vector<LogRead> take_completed_reads() override { return std::exchange(completed_reads_, {}); }
 
  private:

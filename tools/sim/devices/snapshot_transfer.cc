@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ports/chunk_demand.h"
+
 namespace tideline::sim {
 namespace {
 
@@ -21,8 +23,9 @@ struct SnapshotChunk {
   EpochIndex index = 0;
   size_t offset = 0;
   std::string_view bytes;
+  uint64_t total_bytes = 0;
 
-  TIDELINE_FIELDS(requested_id, id, index, offset, bytes)
+  TIDELINE_FIELDS(requested_id, id, index, offset, bytes, total_bytes)
 };
 
 }  // namespace
@@ -30,7 +33,9 @@ struct SnapshotChunk {
 std::optional<std::string> SnapshotSource::read_chunk(const ShardDisk& disk, EpochIndex min_index,
                                                       std::string_view request, size_t chunk_bytes) {
   SnapshotRequest next;
-  if (!decode(request, next)) return std::nullopt;
+  ChunkDemand demand;
+  if (!decode(request, demand) || !decode(demand.missing_data, next)) return std::nullopt;
+  next.offset += demand.skipped_chunk_count * chunk_bytes;
   auto image = std::find_if(images_.begin(), images_.end(), [&](const Image& candidate) {
     return candidate.id == next.id && candidate.index >= min_index;
   });
@@ -45,7 +50,8 @@ std::optional<std::string> SnapshotSource::read_chunk(const ShardDisk& disk, Epo
   }
   const size_t offset = image->id == next.id ? std::min(next.offset, image->bytes.size()) : 0;
   return encode(SnapshotChunk{next.id, image->id, image->index, offset,
-                              std::string_view(image->bytes).substr(offset, chunk_bytes)});
+                              std::string_view(image->bytes).substr(offset, chunk_bytes),
+                              image->bytes.size()});
 }
 
 EpochIndex get_snapshot_index(std::string_view chunk) {
@@ -55,7 +61,12 @@ EpochIndex get_snapshot_index(std::string_view chunk) {
 }
 
 std::string make_snapshot_request(const ShardDisk& disk) {
-  return encode(SnapshotRequest{disk.partial_snapshot.id, disk.partial_snapshot.bytes.size()});
+  const PartialSnapshot& partial = disk.partial_snapshot;
+  const std::string missing_data = encode(SnapshotRequest{partial.id, partial.bytes.size()});
+  return encode(ChunkDemand{.received_bytes = partial.bytes.size(),
+                            .total_bytes = partial.total_bytes,
+                            .chunk_bytes = partial.chunk_bytes,
+                            .missing_data = missing_data});
 }
 
 bool persist_snapshot_chunk(ShardDisk& disk, EpochIndex min_index, std::string_view chunk) {
@@ -67,7 +78,7 @@ bool persist_snapshot_chunk(ShardDisk& disk, EpochIndex min_index, std::string_v
     if (decoded.id == partial.id) partial = {};
     return false;
   }
-  if (decoded.id != partial.id) partial = {decoded.id, {}};
+  if (decoded.id != partial.id) partial = {decoded.id, {}, decoded.total_bytes, decoded.bytes.size()};
   if (decoded.offset != partial.bytes.size()) return false;
   partial.bytes += decoded.bytes;
   std::string_view rows;
