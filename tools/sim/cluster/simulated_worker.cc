@@ -69,7 +69,15 @@ void SimulatedWorker::enqueue_creation(ShardId shard, std::shared_ptr<const Shar
 
 void SimulatedWorker::delete_replica(ShardId shard) {
   // A crash between the two leaves an empty replica.
-  enqueue_change([this, shard] { return discard_replica(shard); });
+  enqueue_change([this, shard] {
+    const ShardDisk& disk = storage_.disk.shards[shard];
+    const LogEnd log_end = disk.log_end;
+    if (!discard_replica(shard)) return false;
+    // A scenario may delete a replica that has not moved.
+    if (cluster_.spec.topology.shards[shard].placement_version > 0)
+      cluster_.monitor.check_release(node_, shard, log_end, disk.vote_state.promised_end);
+    return true;
+  });
   enqueue_change([this, shard] {
     storage_.disk.set_has_replica(shard, false);
     return true;
