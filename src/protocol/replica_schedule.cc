@@ -39,26 +39,40 @@ void ReplicaSchedule::activate_leaders_with_work() {
 void ReplicaSchedule::poll_inactive_replicas(absl::FunctionRef<bool(Replica&)> has_input) {
   for (const ShardId shard : shards_) {
     const Entry& entry = entries_[shard];
-    if (entry.remaining_iterations == 0 && has_input(*entry.replica)) activate_replica(shard);
+    if (entry.remaining_iterations == 0 && !entry.is_deferred && has_input(*entry.replica))
+      activate_replica(shard);
   }
 }
 
 void ReplicaSchedule::begin_iteration() {
+  const bool is_close = clock_.now - std::exchange(last_iteration_time_, clock_.now) < kMaxDeferral;
+  close_iteration_count_ = is_close ? std::min(close_iteration_count_ + 1, kBusyIterationCount) : 0;
   for (const ShardId shard : shards_) {
     Entry& entry = entries_[shard];
-    if (entry.wakeup <= clock_.now) activate_replica(shard);
+    if (entry.wakeup <= clock_.now)
+      entry.remaining_iterations =
+          std::max<uint8_t>(entry.remaining_iterations, entry.is_deferred ? 1 : kIterationsPerInput);
+    if (entry.remaining_iterations == 0) continue;
     // An active replica requests its wakeups again.
-    if (entry.remaining_iterations > 0) entry.wakeup = Time::max();
+    entry.wakeup = Time::max();
+    entry.is_deferred = false;
   }
 }
 
 void ReplicaSchedule::finish_iteration() {
   for (const ShardId shard : shards_) {
     Entry& entry = entries_[shard];
+    if (entry.remaining_iterations > 0) {
+      entry.was_leader = entry.replica->get_leader() != nullptr;
+      if (--entry.remaining_iterations == 0 && awaits_disk(*entry.replica)) {
+        if (is_busy() && !entry.was_leader && entry.replica->get_log().is_vote_synced()) {
+          defer_activation(entry);
+        } else {
+          entry.remaining_iterations = 1;
+        }
+      }
+    }
     clock_.request_wakeup(entry.wakeup);
-    if (entry.remaining_iterations == 0 || --entry.remaining_iterations > 0) continue;
-    entry.was_leader = entry.replica->get_leader() != nullptr;
-    if (awaits_disk(*entry.replica)) entry.remaining_iterations = 1;
   }
 }
 

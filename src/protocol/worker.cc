@@ -207,6 +207,8 @@ class Worker::State {
   static constexpr size_t kMaxLoopbackBytes = size_t{4} << 10;
   // A piece takes about 2 KiB. This many reuse cached memory, and still overlap the misses of their rows.
   static constexpr size_t kPieceBatchSize = 16;
+  // A larger epoch is charged to the follower's memory, and applied, without ReplicaSchedule's delay.
+  static constexpr size_t kMaxDeferredEpochBytes = size_t{16} << 10;
 
   void run_arrived_pieces() {
     arrived_piece_count_ = 0;
@@ -232,9 +234,12 @@ class Worker::State {
     }
     if (is_relayed_ && envelope.get_schema().relay == Relay::kNever) return false;
     if (!services.outbox.is_for_this_worker(envelope)) return true;
-    if (const Route route = envelope.get_schema().route;
-        route != Route::kAllWorkers && route != Route::kGateway)
+    if (envelope.type == get_message_type<Append>() && bytes.size() <= kMaxDeferredEpochBytes) {
+      schedule.record_stream_input(envelope.target);
+    } else if (const Route route = envelope.get_schema().route;
+               route != Route::kAllWorkers && route != Route::kGateway) {
       schedule.activate_replica(envelope.target);
+    }
     std::string_view fields = decoder.get_remainder();
     std::string converted_fields;
     return dispatch_message(envelope, fields, [&]<typename Message>(Message& message) {
@@ -329,7 +334,7 @@ class Worker::State {
     for (const auto& [position, slot] : publications.entries) {
       if (!is_shard(position.shard) || slot >= kVoterCount) return false;
       services.tracker.record_publication(slot, position);
-      schedule.activate_replica(position.shard);
+      schedule.record_stream_input(position.shard);
     }
     return true;
   }
@@ -494,7 +499,7 @@ class Worker::State {
 
   void poll_log() {
     const LogSequence sequence = log_.get_synced_sequence();
-    schedule.visit_replicas([&](Replica& replica) { replica.on_log_synced(sequence); });
+    schedule.visit_logs([&](Replica& replica) { replica.on_log_synced(sequence); });
     arbiters_.on_log_synced(sequence);
     add_new_replicas();
     for (const LogRead& read : log_.take_completed_reads()) {
@@ -528,7 +533,7 @@ class Worker::State {
 
   void publish_positions(bool repeats) {
     publications_.entries.clear();
-    schedule.visit_replicas([&](Replica& replica) {
+    schedule.visit_logs([&](Replica& replica) {
       if (const std::optional<Publication> publication = replica.take_publication(repeats))
         publications_.entries.push_back(*publication);
     });
@@ -582,12 +587,12 @@ class Worker::State {
   }
 
   void submit_log_batch() {
-    if (!arbiters_.has_unsubmitted_writes() &&
-        !schedule.has_replica([](Replica& replica) { return replica.get_log().has_unsubmitted_writes(); }))
-      return;
+    bool has_writes = arbiters_.has_unsubmitted_writes();
+    schedule.visit_logs([&](Replica& replica) { has_writes |= replica.get_log().has_unsubmitted_writes(); });
+    if (!has_writes) return;
     const LogSequence sequence = log_.submit_batch();
     arbiters_.on_batch_submitted(sequence);
-    schedule.visit_replicas(
+    schedule.visit_logs(
         [&](Replica& replica) { replica.get_log().on_batch_submitted(sequence, services.clock.now); });
   }
 
