@@ -65,6 +65,22 @@ void EndpointSet::assign_addresses(const std::vector<NodeAddress>& addresses) {
   }
   candidates_ = indexes;
   for (const int index : indexes) candidates_.push_back(index + kFallbackOffset);
+  route_indexes_.clear();
+  for (const std::string& target : directory_.get_routes().get_targets()) {
+    const auto endpoint = std::ranges::find(endpoints_, NodeAddress{target}, &Endpoint::address);
+    route_indexes_.push_back(static_cast<int>(endpoint - endpoints_.begin()));
+  }
+}
+
+int EndpointSet::choose_endpoint(std::string_view operations, Clock::time_point now) {
+  const std::optional<size_t> target = directory_.get_routes().find_target(operations);
+  if (!target || route_indexes_[*target] == current_index_) return current_index_;
+  const int index = route_indexes_[*target];
+  Endpoint& endpoint = endpoints_[index];
+  endpoint.routed_until = now + kMaxUnusedTimeouts * failover_timeout_;
+  const bool is_healthy = is_confirming(endpoint, now) && now >= endpoint.avoided_until &&
+                          !has_elapsed(endpoint.unconfirmed_since, probe_interval_, now);
+  return is_healthy && can_send(index) ? index : current_index_;
 }
 
 Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
@@ -93,17 +109,19 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
     Endpoint& endpoint = endpoints_[index];
     const bool is_later = !is_preferred;
     is_preferred &= index != current_index_;
+    const bool is_routed = now < endpoint.routed_until;
     const bool is_needed =
-        needs_later_endpoints && (uses_discovered_nodes || !endpoint.address.is_discovered);
+        is_routed || (needs_later_endpoints && (uses_discovered_nodes || !endpoint.address.is_discovered));
     if (is_unused_fallback(index) || (is_later && endpoint.send_count == 0 && !is_needed)) {
       for (const int connection : {index, index + kSecondOffset}) close_unused_stream(connection, now);
       continue;
     }
     if (endpoint.stream && !endpoint.is_open()) endpoint.setup_duration = now - endpoint.connect_time;
     end_stream_if_stalled(index, now);
-    if (!is_later || should_probe_all) connect_if_due(index, now);
+    if (!is_later || should_probe_all || is_routed) connect_if_due(index, now);
     const bool is_overdue = has_elapsed(endpoint.unconfirmed_since, probe_interval_, now);
-    if (is_preferred || should_probe_all || is_overdue) probe_if_due(index, now);
+    if (is_preferred || should_probe_all || is_overdue || (is_routed && !is_confirming(endpoint, now)))
+      probe_if_due(index, now);
     const bool is_silent = endpoint.is_open() && has_elapsed(endpoint.silent_since, probe_interval_, now);
     update_second_connection(index, is_overdue, is_silent || (is_current_slow && index == measured_index),
                              now);

@@ -19,6 +19,9 @@
 // connection, because its probes queue behind the client's own requests. It is left after a whole timeout,
 // and avoided until it has not been slow for two.
 //
+// A request may instead go to the endpoint that the RouteTable names, while that confirms promptly. Such an
+// endpoint is connected and probed for as long as requests name it.
+//
 // Discovered nodes are used only once no other endpoint accepts a connection. A second connection tests that
 // for one that is silent.
 #pragma once
@@ -52,6 +55,9 @@ class EndpointSet {
   Clock::time_point update_endpoints(Clock::time_point now);
 
   int get_current_index() const { return current_index_; }
+  // Returns the endpoint of the home of a transaction with the encoded `operations` if it can take them now,
+  // and otherwise the current one. Call it after update_endpoints.
+  int choose_endpoint(std::string_view operations, Clock::time_point now);
   // Returns the index of a random other endpoint that is writable, if there is one, and probes them all.
   std::optional<int> find_alternative(Clock::time_point now);
   // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
@@ -105,6 +111,8 @@ class EndpointSet {
     ProbeLatency probe_latency;
     std::optional<Clock::time_point> slow_since;
     Clock::time_point avoided_until;
+    // It stays connected until then, because choose_endpoint has preferred it.
+    Clock::time_point routed_until;
     // Why a stream has ended since the last confirmation.
     std::string error;
 
@@ -141,6 +149,8 @@ class EndpointSet {
   std::vector<Endpoint> endpoints_;
   // The indexes of those that can get requests, in order of preference. The fallbacks are the second half.
   std::vector<int> candidates_;
+  // The endpoint of each target of the RouteTable.
+  std::vector<int> route_indexes_;
   std::vector<std::unique_ptr<StreamGroup>> ended_streams_;
   int current_index_ = 0;
   Clock::time_point probe_all_until_;

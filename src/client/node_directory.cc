@@ -67,10 +67,13 @@ grpc::Status NodeDirectory::accept_description(const v1::ClusterDescription& des
     return {grpc::FAILED_PRECONDITION,
             "the node belongs to cluster " + description.cluster_id() + ", not " + cluster_id_};
   }
-  if (!discovers_nodes_) return grpc::Status::OK;
   for (const auto& node : description.nodes()) {
     if (nearest_site_.empty() && node.name() == description.node_name()) nearest_site_ = node.site();
   }
+  RouteTable routes(description, nearest_site_, endpoints_);
+  has_changed_ |= routes.get_targets() != routes_.get_targets();
+  routes_ = std::move(routes);
+  if (!discovers_nodes_) return grpc::Status::OK;
   std::vector<std::string> targets = select_nodes(description);
   has_changed_ |= targets != discovered_targets_;
   discovered_targets_ = std::move(targets);

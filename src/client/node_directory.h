@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/clock.h"
+#include "client/route_table.h"
 #include "tideline/options.h"
 #include "tideline/v1/tideline.pb.h"
 
@@ -38,6 +39,8 @@ class NodeDirectory {
   // Returns all addresses if they have changed since the last call. The order of preference is: each
   // endpoint, followed by its addresses if it has several, and then the discovered nodes.
   std::optional<std::vector<NodeAddress>> take_changed_addresses();
+  // That of the last description. Its targets change only together with the addresses.
+  const RouteTable& get_routes() const { return routes_; }
 
  private:
   // The targets of each endpoint that has resolved.
@@ -54,6 +57,7 @@ class NodeDirectory {
   // The site of that node.
   std::string nearest_site_;
   std::vector<std::string> discovered_targets_;
+  RouteTable routes_;
   Resolution resolution_;
   std::future<Resolution> pending_resolution_;
   Clock::time_point next_resolution_time_;

@@ -107,6 +107,10 @@ class alignas(64) Request {
   void advance_tag() { tag += uint64_t{1} << 32; }
   // The size of the encoded operations and options.
   size_t get_size() const { return operations_size_; }
+  // The encoded operations and options.
+  std::string_view get_operations() const {
+    return {get_bytes() + get_operations_offset(), operations_size_};
+  }
   // Whether the next send, or its answer, may occupy a slow link for longer than the failover timeout.
   bool may_take_long() const;
   bool exceeds_size_limit() const;

@@ -125,7 +125,7 @@ bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point n
   const std::optional<int> endpoint_index = endpoints_.find_alternative(now);
   if (!endpoint_index) return false;
   start_send(request, *endpoint_index, now);
-  endpoints_.write_batch(*endpoint_index, batch_, now);
+  endpoints_.write_batch(*endpoint_index, batches_[*endpoint_index], now);
   return true;
 }
 
@@ -134,15 +134,24 @@ size_t RequestTracker::send_batch(Clock::time_point now) {
   if (queued_tags_.empty() || !endpoints_.is_writable(endpoint_index)) return 0;
   const bool has_window = endpoints_.can_send(endpoint_index);
   size_t request_count = 0;
+  size_t byte_count = 0;
   for (; !queued_tags_.empty() && request_count < kMaxBatchRequestCount; queued_tags_.pop_front()) {
     Request* request = find_request(queued_tags_.front());
     if (request == nullptr || request->deadline <= now) continue;
     if (!has_window && request->kind != RequestKind::kPinRenewal) break;
-    if (request_count > 0 && batch_.get_size() + request->get_size() > kMaxBatchBytes) break;
-    start_send(*request, endpoint_index, now);
+    if (request_count > 0 && byte_count + request->get_size() > kMaxBatchBytes) break;
+    // A resend may follow a failure of the home, and any node serves a snapshot read from its nearest copy.
+    const bool is_routed = request->counts.send_count == 0 && !request->is_snapshot_read;
+    const int index = is_routed ? endpoints_.choose_endpoint(request->get_operations(), now) : endpoint_index;
+    const rpc::MessageBuffer& batch = batches_[index];
+    const size_t previous_size = batch.get_size();
+    start_send(*request, index, now);
+    byte_count += batch.get_size() - previous_size;
     ++request_count;
   }
-  if (request_count > 0) endpoints_.write_batch(endpoint_index, batch_, now);
+  for (auto& [index, batch] : batches_) {
+    if (batch.get_size() > 0) endpoints_.write_batch(index, batch, now);
+  }
   return request_count;
 }
 
@@ -151,7 +160,8 @@ void RequestTracker::start_send(Request& request, int endpoint_index, Clock::tim
       endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
-  request.append_send(batch_, endpoints_.has_current_api(endpoint_index), highest_token_, now);
+  request.append_send(batches_[endpoint_index], endpoints_.has_current_api(endpoint_index), highest_token_,
+                      now);
 }
 
 void RequestTracker::end_send(Request& request) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <queue>
 #include <vector>
 
@@ -30,7 +31,8 @@ class RequestTracker final : public EndpointSet::Listener {
   // Ends requests whose deadline has passed, and queues those whose backoff has.
   void run_timers(Clock::time_point now);
   Clock::time_point get_next_timer() const;
-  // Writes one batch of queued requests to the current endpoint if it is writable, and returns their number.
+  // If the current endpoint is writable, writes one batch of queued requests to each endpoint that they are
+  // for. Returns their number.
   size_t send_batch(Clock::time_point now);
   bool has_queued_requests() const { return !queued_tags_.empty(); }
   size_t get_active_count() const { return active_count_; }
@@ -87,7 +89,8 @@ class RequestTracker final : public EndpointSet::Listener {
   // There is no timer per request: all requests are scanned when the earliest deadline may have passed.
   Clock::time_point next_expiry_time_ = Clock::time_point::max();
   std::vector<Request*> ended_requests_;
-  rpc::MessageBuffer batch_;
+  // By endpoint. All are empty between calls.
+  std::map<int, rpc::MessageBuffer> batches_;
   // Among all final answers. Later writes are stamped above it.
   std::string highest_token_;
   // Passed to every callback, so that its buffers are reused.

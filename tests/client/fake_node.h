@@ -85,6 +85,10 @@ class FakeNode final : public v1::Tideline::Service {
     const std::lock_guard lock(mutex_);
     cluster_id_ = std::move(cluster_id);
   }
+  void set_description(const v1::ClusterDescription& description) {
+    const std::lock_guard lock(mutex_);
+    description_ = description;
+  }
   size_t get_batch_count() const { return batch_count_; }
   std::vector<v1::Transaction> get_sends() const {
     const std::lock_guard lock(mutex_);
@@ -103,6 +107,7 @@ class FakeNode final : public v1::Tideline::Service {
     std::this_thread::sleep_for(setup_delay_.load());
     if (mode_ == Mode::kDenying) return make_denial();
     const std::lock_guard lock(mutex_);
+    *description = description_;
     description->set_cluster_id(cluster_id_);
     description->set_api_version(api_version_);
     return grpc::Status::OK;
@@ -159,6 +164,7 @@ class FakeNode final : public v1::Tideline::Service {
   std::atomic<int> stream_count_ = 0;
   std::atomic<size_t> batch_count_ = 0;
   mutable std::mutex mutex_;
+  v1::ClusterDescription description_;
   std::string cluster_id_ = "payments";
   std::vector<v1::Transaction> sends_;
 };

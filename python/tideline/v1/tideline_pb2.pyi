@@ -106,7 +106,7 @@ class AnswerBatch(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
 
 class ClusterDescription(_message.Message):
-    __slots__ = ["api_version", "cluster_id", "node_name", "nodes", "shards", "sites", "version"]
+    __slots__ = ["api_version", "cluster_id", "node_name", "nodes", "routes", "shards", "sites", "version"]
     class Node(_message.Message):
         __slots__ = ["client_address", "name", "site"]
         CLIENT_ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -116,6 +116,13 @@ class ClusterDescription(_message.Message):
         name: str
         site: str
         def __init__(self, name: _Optional[str] = ..., site: _Optional[str] = ..., client_address: _Optional[str] = ...) -> None: ...
+    class Route(_message.Message):
+        __slots__ = ["prefix", "shards"]
+        PREFIX_FIELD_NUMBER: _ClassVar[int]
+        SHARDS_FIELD_NUMBER: _ClassVar[int]
+        prefix: bytes
+        shards: _containers.RepeatedScalarFieldContainer[int]
+        def __init__(self, prefix: _Optional[bytes] = ..., shards: _Optional[_Iterable[int]] = ...) -> None: ...
     class Shard(_message.Message):
         __slots__ = ["replicas"]
         REPLICAS_FIELD_NUMBER: _ClassVar[int]
@@ -125,6 +132,7 @@ class ClusterDescription(_message.Message):
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
+    ROUTES_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     SITES_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -132,10 +140,11 @@ class ClusterDescription(_message.Message):
     cluster_id: str
     node_name: str
     nodes: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Node]
+    routes: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Route]
     shards: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Shard]
     sites: _containers.RepeatedScalarFieldContainer[str]
     version: str
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ..., api_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ..., api_version: _Optional[int] = ..., routes: _Optional[_Iterable[_Union[ClusterDescription.Route, _Mapping]]] = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
     __slots__ = []

@@ -147,6 +147,13 @@ v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
     v1::ClusterDescription::Shard& target = *description.add_shards();
     for (const NodeId node : shard.replicas) target.add_replicas(topology->nodes[node].name);
   }
+  for (const Topology::Route& route : topology->routes) {
+    v1::ClusterDescription::Route& target = *description.add_routes();
+    target.set_prefix(route.prefix);
+    for (const ShardId shard : route.shards) target.add_shards(shard);
+  }
+  v1::ClusterDescription::Route& default_route = *description.add_routes();
+  for (uint32_t shard = 0; shard < topology->get_bucket_count(); ++shard) default_route.add_shards(shard);
   return description;
 }
 
