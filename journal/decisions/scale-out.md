@@ -65,6 +65,19 @@ Among 40 idle nodes, each peer got a hello, a reply, a heartbeat, up to three pu
 
 The datagrams miss a factor of two. 39 peers need 390 a second for heartbeats alone, and each peer with a common shard gets 50 beacons.
 
+## Sending to the origin's node
+
+With four nodes per site, three of four requests reached a node that forwarded them, and their answers came back the same way.
+
+| Option | Verdict |
+|---|---|
+| Each answer names the better node | The client would need a table of partitions, and most are used once. |
+| The description has the split tree and the leaders, and the client refreshes it | Exact, but a second implementation of the mapping in a library that outlives releases. |
+| **The description has the routes, and the client uses each shard's home** | A wrong guess costs the hop that every request had. Chosen. |
+
+Only listed endpoints of the client's own site are used, so discovered nodes keep their meaning, and resends and snapshot reads go to the current endpoint. Each node gets its own batches, so the client writes up to
+one message per node where it wrote one. Neither the gain nor that cost was measured on separate machines. The other four libraries do not route.
+
 ## One link carried all of a node's replication
 
 At 2,500,000/s a few nodes retransmitted tens of megabytes, and elections followed. Plain UDP showed that one tunnel

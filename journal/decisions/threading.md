@@ -259,4 +259,9 @@ the cost of epochs.
 ## Replaced tests of the worker assignment
 
 The four cases of `WorkerAssignmentTest` were rewritten for the rule that spreads workers by load. `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` now keeps its workers busy instead of blocking them.
-Only their author has checked these replacements.
+A review found two of these weaker than before, and both are restored:
+
+| Lost check | Now |
+|---|---|
+| An iteration of 10 s causes no further reassignment | `IterationOfTenSecondsCausesNoFurtherReassignment`. `WithoutASpareCoreOnlyAnIterationOfOver30MillisecondsActivatesAThread` names the second threshold. |
+| Blocked workers divide the cores at once, not eventually | `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` blocks them again, and compares one sample of each. |
