@@ -1,4 +1,4 @@
-add_component_test(client tideline_client tideline_proto OpenSSL::Crypto)
+add_component_test(client tideline_client tideline_base tideline_proto OpenSSL::Crypto)
 target_include_directories(client_test PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
 add_executable(client_benchmark benchmark/client_benchmark.cc)
