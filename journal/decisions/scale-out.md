@@ -57,13 +57,16 @@ Among 40 idle nodes, each peer got a hello, a reply, a heartbeat, up to three pu
 - Hellos, replies and reports of nodes without a common shard share the heartbeat's datagram, and one parity covers two of those. A reply lists round trips only on request.
 - The heartbeats of idle shards were already in one packet per worker. They stay separate messages, because each shows that its leader runs.
 
-| Idle, 64 shards, one worker; per node, single runs on a busy machine | 5 nodes | 40 before | 40 after |
+| Idle, 64 shards, one worker; per node, single runs on 32 quiet cores | 5 nodes | 40 | 100 |
 |---|---|---|---|
-| kB/s sent | 169 | 385 | 257 |
-| Datagrams a second | 401 | Not counted | 1,684 |
-| Cores | 0.10 | 0.056 | 0.044 |
+| kB/s sent: before; after | 174; 178 | 421; 239 | 790; 387 |
+| Cores: before; after | 0.061; 0.059 | 0.124; 0.087 | 0.065; 0.103 |
+| Datagrams a second, after | 391 | 1,377 | 1,931 |
+| Healthy after, s: before; after | 1; 1 | 2; 2 | Not within 20; 3 |
 
-The datagrams miss a factor of two. 39 peers need 390 a second for heartbeats alone, and each peer with a common shard gets 50 beacons.
+The emulator also got a thread per twelve nodes, and the two changes were not measured apart. With a load average of 195 from other work, neither 40 nor 100 nodes became healthy within a minute.
+
+Bytes and CPU time stay within twice those of five nodes, but the datagrams miss that factor. 39 peers need 390 a second for heartbeats alone, and each peer with a common shard gets 50 beacons.
 
 ## Sending to the origin's node
 

@@ -256,6 +256,21 @@ are queued or snapshot reads are open, all replicas are active as before.
 **250,000/s on 1,024 shards still costs 70 us, or 1.7 times as much as on 64.** No shard is idle at that rate. Nearly every record has an epoch of its own, so the rest is
 the cost of epochs.
 
+### Followers of a busy worker
+
+At 250,000/s every follower had an input in nearly every tick, although it applies only every 20 ms. An epoch or a publication now makes a busy worker visit only the follower's log, and the rest within 6 ms.
+A worker that is not busy behaves as before, since the later visit would cost it a wake-up.
+
+| 250,000/s | Before | After |
+|---|---|---|
+| Samples of the workers in the replay, both builds at the same time, one run | 32,500 | 31,100 |
+| Server CPU on 32 cores, us; three alternations with 8 million accounts, together with publications on demand | 39.2-42.8 | 39.8-40.8 |
+| Excess p50; p99, ms, in those runs | 6.2-6.4; 9.9-11.8 | 6.2-6.5; 10.0-12.3 |
+
+The 4% of the workers are within the cluster's noise. **The targets of 22 us, 4 ms and 7 ms are still missed.** A node spends about 1,200 us per tick of 30 transactions, of which 550 are the cost of those
+transactions at saturation. So 22 us leave 110 us for all wake-ups, syncs and epochs, and a single sleep costs 30. Polling the socket on a worker's thread would save one sleep, or an estimated 1 us per transaction, and was not
+built. The replay, which has no threads, disks or sockets, has an excess of 2.0 ms at the median, so 4 of the 6 ms are syncs and hops between threads and processes.
+
 ## Replaced tests of the worker assignment
 
 The four cases of `WorkerAssignmentTest` were rewritten for the rule that spreads workers by load. `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` now keeps its workers busy instead of blocking them.
