@@ -33,6 +33,16 @@ TEST(HugePageHeap, FaultsPagesInOnlyAfterADemandAndUpToItsLimit) {
   EXPECT_EQ(heap.allocate_block(kPageBytes), first_page);
 }
 
+TEST(HugePageHeap, MergesPagesIntoLargerBlocks) {
+  HugePageHeap heap(3 * kPageBytes);
+  std::array<void*, 3> pages{};
+  for (void*& page : pages) page = wait_for_block(heap, kPageBytes);
+  for (void* page : pages) heap.free_block(page);
+  EXPECT_EQ(heap.allocate_block(HugePageHeap::kMaxBlockBytes), nullptr);
+  EXPECT_EQ(heap.allocate_block(2 * kPageBytes), heap.get_region().data());
+  EXPECT_EQ(heap.allocate_block(kPageBytes), &heap.get_region()[2 * kPageBytes]);
+}
+
 TEST(HugePageHeap, HasNoBlockBelowOnePage) {
   HugePageHeap heap(kPageBytes - 1);
   EXPECT_TRUE(heap.get_region().empty());

@@ -51,8 +51,8 @@ void* HugePageHeap::allocate_block(size_t size) {
     page_needed_.notify_one();
   }
   Order free_order = order;
-  while (free_order <= kPageOrder && free_lists_[free_order].empty()) ++free_order;
-  if (free_order > kPageOrder) return nullptr;
+  while (free_order <= kMaxOrder && free_lists_[free_order].empty()) ++free_order;
+  if (free_order > kMaxOrder) return nullptr;
 
   char* const block = reinterpret_cast<char*>(&free_lists_[free_order].front());
   const size_t offset = block - region_.data();
@@ -64,12 +64,17 @@ void* HugePageHeap::allocate_block(size_t size) {
 }
 
 void HugePageHeap::free_block(void* block) {
-  size_t offset = static_cast<char*>(block) - region_.data();
+  const size_t offset = static_cast<char*>(block) - region_.data();
   const std::lock_guard lock(mutex_);
-  Order order = get_state(offset).order;
+  const Order order = get_state(offset).order;
   used_bytes_ -= kMinBlockBytes << order;
-  for (; order < kPageOrder; ++order) {
+  merge_free_block(offset, order);
+}
+
+void HugePageHeap::merge_free_block(size_t offset, Order order) {
+  for (; order < kMaxOrder; ++order) {
     const size_t buddy_offset = offset ^ (kMinBlockBytes << order);
+    if (buddy_offset >= resident_bytes_) break;
     if (const BlockState buddy = get_state(buddy_offset); !buddy.is_free || buddy.order != order) break;
     remove_free_block(buddy_offset, order);
     offset = std::min(offset, buddy_offset);
@@ -94,8 +99,11 @@ void HugePageHeap::remove_free_block(size_t offset, Order order) {
 }
 
 bool HugePageHeap::needs_page() const {
+  const auto has_blocks = [](const auto& free_list) { return !free_list.empty(); };
+  const Order spare_order = used_bytes_ < 2 * kMaxBlockBytes ? kPageOrder : kMaxOrder;
   return resident_bytes_ < region_.size() &&
-         (free_lists_[kPageOrder].empty() || resident_bytes_ - used_bytes_ < used_bytes_ / 4);
+         (std::ranges::none_of(std::span(free_lists_).subspan(spare_order), has_blocks) ||
+          resident_bytes_ - used_bytes_ < used_bytes_ / 4);
 }
 
 void HugePageHeap::run_prefault_loop() {
@@ -109,8 +117,8 @@ void HugePageHeap::run_prefault_loop() {
     // The kernel may have no huge page, or have them disabled.
     for (size_t offset = 0; offset < kPageBytes; offset += kSmallPageBytes) page[offset] = 0;
     lock.lock();
-    add_free_block(resident_bytes_, kPageOrder);
     resident_bytes_ += kPageBytes;
+    merge_free_block(resident_bytes_ - kPageBytes, kPageOrder);
   }
 }
 

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMinLargeBlockBytes = size_t{256} << 10;
 // Releasing a larger block would hold the heap's lock for milliseconds.
 constexpr size_t kMaxLargeBlockBytes = size_t{64} << 20;
+constexpr size_t kMaxPrefetchedBlockBytes = 6 * kCacheLineBytes;
 constexpr size_t kRegionBytes = size_t{2} << 30;
 
 // Never destroyed, because blocks are freed until the process ends.
@@ -31,7 +32,7 @@ bool contains_block(std::span<char> region, const void* block) {
 
 // Returns null if the block has to come from another heap.
 void* try_allocate_in_huge_page(size_t size) {
-  if (size < HugePageHeap::kMinBlockBytes || size > HugePageHeap::kPageBytes / 2) return nullptr;
+  if (size < HugePageHeap::kMinBlockBytes || size > HugePageHeap::kMaxBlockBytes) return nullptr;
   return thread_huge_page_heap != nullptr ? thread_huge_page_heap->allocate_block(size) : nullptr;
 }
 
@@ -49,13 +50,14 @@ void* allocate_memory(size_t size) {
   // The block still starts with its link in mimalloc's free list. The next allocation of this size has to
   // read that block, which was often freed a round trip ago or by another thread. Any other address is
   // harmless.
-  prefetch_memory(*static_cast<void* const volatile*>(block));
+  prefetch_bytes(*static_cast<void* const volatile*>(block), std::min(size, kMaxPrefetchedBlockBytes));
   return block;
 }
 
 void* allocate_aligned_memory(size_t size, std::align_val_t alignment) {
   const auto alignment_bytes = static_cast<size_t>(alignment);
-  void* block = alignment_bytes <= size ? try_allocate_in_huge_page(size) : nullptr;
+  void* block =
+      alignment_bytes <= std::min(size, HugePageHeap::kPageBytes) ? try_allocate_in_huge_page(size) : nullptr;
   return block != nullptr ? block : mi_new_aligned(size, alignment_bytes);
 }
 

@@ -1,4 +1,4 @@
-// Replaces operator new: large blocks come from a LargeBlockHeap, the workers' medium blocks from a
+// Replaces operator new: large blocks come from a LargeBlockHeap, the medium blocks of some threads from a
 // HugePageHeap, and the others from mimalloc.
 #pragma once
 
