@@ -32,6 +32,7 @@ void ChunkArena::open_chunk() {
   }
   open_chunk_ = new (find_chunk(memory)) Chunk{.reference_count = 1};
   used_bytes_ = reinterpret_cast<char*>(open_chunk_ + 1) - get_chunk_start(open_chunk_);
+  prefetched_bytes_ = used_bytes_;
 }
 
 void ChunkArena::free_chunk(Chunk* chunk) {

@@ -31,8 +31,13 @@ class ChunkArena {
     ++open_chunk_->reference_count;
     void* object = get_chunk_start(open_chunk_) + used_bytes_;
     used_bytes_ += size;
-    // The chunk was last used a round trip ago. This loads the memory of the next object.
-    prefetch_bytes(static_cast<char*>(object) + size, size);
+    // The chunk was last used a round trip ago.
+    for (const size_t end = used_bytes_ + kPrefetchDistance; prefetched_bytes_ < end;
+         prefetched_bytes_ += kCacheLineBytes) {
+      prefetch_memory(prefetched_bytes_ < kChunkBytes
+                          ? get_chunk_start(open_chunk_) + prefetched_bytes_
+                          : get_next_chunk_address(prefetched_bytes_ - kChunkBytes));
+    }
     return object;
   }
   void deallocate(void* object) { release_chunk(find_chunk(object)); }
@@ -41,6 +46,7 @@ class ChunkArena {
 
  private:
   static constexpr size_t kAlignment = 16;
+  static constexpr size_t kPrefetchDistance = 1024;
   // The header of a chunk.
   struct alignas(kAlignment) Chunk {
     // Its objects, plus one while it is open.
@@ -58,6 +64,10 @@ class ChunkArena {
     return reinterpret_cast<Chunk*>(get_chunk_start(address) + position * kCacheLineBytes);
   }
 
+  // For prefetching: returns an address in the chunk that open_chunk is likely to take.
+  const void* get_next_chunk_address(size_t offset) const {
+    return free_chunks_ == nullptr ? nullptr : reinterpret_cast<const char*>(free_chunks_) + offset;
+  }
   void open_chunk();
   void release_chunk(Chunk* chunk) {
     if (--chunk->reference_count == 0) free_chunk(chunk);
@@ -66,6 +76,7 @@ class ChunkArena {
 
   Chunk* open_chunk_ = nullptr;
   size_t used_bytes_ = kChunkBytes;
+  size_t prefetched_bytes_ = 0;
   Chunk* free_chunks_ = nullptr;
   size_t free_chunk_count_ = 0;
 };

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/records/records.h"
+#include "protocol/records/row_expander.h"
 #include "storage/migration/conversions.h"
 #include "storage/row/stored_key.h"
 

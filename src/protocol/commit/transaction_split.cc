@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/byte_comparison.h"
 #include "base/check.h"
 #include "model/computed_operation.h"
 #include "model/limits.h"
@@ -50,9 +51,11 @@ class Splitter {
     // An operator must be able to add a node while disks are short of space.
     split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete &&
                         !is_system_partition(operation.partition);
-    if (operation.partition != partition_.name) select_partition(PartitionName(operation.partition));
+    if (!are_equal_bytes(operation.partition, partition_.name))
+      select_partition(PartitionName(operation.partition));
     if (index == 0) {
       first_partition_ = partition_;
+      is_first_partition_remote_ = remote_ != nullptr;
       starts_with_guard_ = operation.is_check() && operation.item.starts_with(kGuardItemPrefix);
     }
     const bool is_predictable = operation.is_write() && !operation.has_min && !operation.has_max;
@@ -76,7 +79,7 @@ class Splitter {
   // Gives each piece its part of the request id, after the last operation. `id_partition` may add a piece.
   void assign_request_id(std::string_view id, IdScope scope, std::string_view id_partition,
                          std::string_view digest_input, uint64_t declared_time) {
-    select_partition(first_partition_);
+    remote_ = is_first_partition_remote_ ? &split_.remote_pieces.front() : nullptr;
     get_selected_request_id().first_partition = first_partition_.name;
     if (!id_partition.empty()) {
       select_partition(PartitionName(id_partition));
@@ -132,6 +135,7 @@ class Splitter {
   TransactionSplit& split_;
 
   PartitionName first_partition_;
+  bool is_first_partition_remote_ = false;
   bool starts_with_guard_ = false;
   PartitionName partition_;
   RemotePiece* remote_ = nullptr;

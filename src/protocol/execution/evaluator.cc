@@ -345,7 +345,7 @@ bool Evaluator::finish_accesses() {
   return true;
 }
 
-bool Evaluator::run_stamped_put(const PieceOperation& put) {
+[[gnu::flatten]] bool Evaluator::run_stamped_put(const PieceOperation& put) {
   if (!observer_.check_lock(*put.key, LockMode::kDelta) || !observer_.check_range_locks(*put.key))
     return false;
   append_effect(*put.key,
@@ -378,7 +378,8 @@ bool Evaluator::add_result(const PieceOperation& read, std::string_view entries)
          observer_.reject_piece(RejectReason::kResultTooLarge, read.index);
 }
 
-void Evaluator::append_request_effects() {
+// Inlining specializes the encoder for the kind of each effect.
+[[gnu::flatten]] void Evaluator::append_request_effects() {
   const ShardRequestId& request_id = content_->request_id;
   const RequestDigest digest = content_->has_primary_rows
                                    ? compute_request_digest(request_id.digest_input, digest_salt_)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tideline {
 namespace {
 
@@ -21,6 +23,15 @@ constexpr size_t kMaxPublishedCount = 64;
 }  // namespace
 
 void HotPartitions::record_exact_access(uint64_t partition_hash, bool is_cross_shard_read) {
+  count_pending_access();
+  prefetch_object(&get_slot(partition_hash));
+  pending_access_ = {partition_hash, is_cross_shard_read};
+}
+
+void HotPartitions::count_pending_access() {
+  if (!pending_access_.has_value()) return;
+  const auto [partition_hash, is_cross_shard_read] = *pending_access_;
+  pending_access_.reset();
   // Partitions that share a slot cancel each other's counts, so only a frequent one keeps it.
   Slot& slot = get_slot(partition_hash);
   const int32_t weight = is_cross_shard_read ? kCrossShardReadWeight : 1;
@@ -35,11 +46,13 @@ void HotPartitions::record_exact_access(uint64_t partition_hash, bool is_cross_s
 }
 
 void HotPartitions::record_delayed_writer(uint64_t partition_hash) {
+  count_pending_access();
   Slot& slot = get_slot(partition_hash);
   if (slot.partition_hash == partition_hash) ++slot.delayed_writer_count;
 }
 
 std::optional<HotPartitionList> HotPartitions::take_list(ShardId shard, Time now, Duration call_interval) {
+  count_pending_access();
   if (now < next_period_ || (!has_counts_ && !has_published_partitions_)) return std::nullopt;
   next_period_ = now + kPeriod - call_interval / 2;
   HotPartitionList list{.shard = shard};

@@ -30,7 +30,11 @@ class HotPartitions {
 
   Slot& get_slot(uint64_t partition_hash) { return slots_[std::rotr(partition_hash, 32) % slots_.size()]; }
 
+  void count_pending_access();
+
   std::array<Slot, 2048> slots_;
+  // The arguments of the last record_exact_access, whose slot is being prefetched.
+  std::optional<std::pair<uint64_t, bool>> pending_access_;
   bool has_counts_ = false;
   // The list of an earlier leader must be replaced too.
   bool has_published_partitions_ = true;

@@ -42,17 +42,17 @@ WriteSet::~WriteSet() {
 void WriteSet::on_settled(Durability durability) { owner.settle_set(*this, durability); }
 
 DeferredKeys::Contents WriteSet::get_contents() const {
-  Contents contents{is_resolved ? State::kResolved : State::kUnresolved};
-  TIDELINE_CHECK(Decoder(deferred_encoding.get_view()).read(contents.effects));
-  return contents;
+  return {is_resolved ? State::kResolved : State::kUnresolved,
+          {deferred_effect_count, value_bytes.get_view()}};
 }
 
 void WriteSet::create_keys() {
-  const ArenaBytes<WriteSet> encoding = std::move(deferred_encoding);
-  Verdict verdict;
-  EffectList effects;
-  TIDELINE_CHECK(decode(encoding.get_view(), effects, verdict));
-  owner.create_writes(*this, effects, verdict, owner.deferred_buffers_);
+  const ArenaBytes<WriteSet> effect_bytes = std::move(value_bytes);
+  const ArenaBytes<WriteSet> results = std::move(deferred_results);
+  owner.create_writes(
+      *this, {deferred_effect_count, effect_bytes.get_view()},
+      {.outcome = Outcome::kCommitted, .stamp = deferred_stamp, .results = results.get_view()},
+      owner.deferred_buffers_);
 }
 
 WriteSets::~WriteSets() {
@@ -119,9 +119,10 @@ void WriteSets::install_record(WritesRecord& record, const KeyDeferral* key_defe
   const bool is_lost = tracker_.prune_vector(record.dependencies) == Durability::kLost;
   if (!is_lost && key_deferral != nullptr && record.verdict.outcome == Outcome::kCommitted &&
       record.effects.bytes.size() <= kMaxSmallSetBytes) {
-    append_encoded(buffers_.bytes, record.effects, record.verdict);
-    set->deferred_encoding = ArenaBytes<WriteSet>(buffers_.bytes.get_view());
-    clear_shard_buffer(buffers_.bytes);
+    set->value_bytes = ArenaBytes<WriteSet>(record.effects.bytes);
+    set->deferred_results = ArenaBytes<WriteSet>(record.verdict.results);
+    set->deferred_stamp = record.verdict.stamp;
+    set->deferred_effect_count = record.effects.count;
     overlay_.get_deferred_keys().add_user(*set, *key_deferral);
   } else if (!is_lost) {
     create_writes(*set, record.effects, record.verdict, buffers_);

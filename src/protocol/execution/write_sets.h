@@ -12,6 +12,7 @@
 #include "base/ring_queue.h"
 #include "protocol/execution/overlay.h"
 #include "protocol/records/epoch_builder.h"
+#include "protocol/records/row_expander.h"
 
 namespace tideline {
 
@@ -28,12 +29,15 @@ struct WriteSet final : WriteSource, ListHook<WriteSet>, DeferredKeys, ArenaAllo
   WriteSets& owner;
   // Empty while the keys are deferred. Its capacity is reserved, so the writes do not move.
   ArenaVector<Write, WriteSet> writes;
-  // The bytes of the values of `writes`.
+  // The bytes of the values of `writes`. While the keys are deferred, the effects from which create_keys
+  // makes `writes`.
   ArenaBytes<WriteSet> value_bytes;
   // Replaces value_bytes in a large set.
   std::unique_ptr<ByteBuffer> large_value_bytes;
-  // While the keys are deferred, the encoded effects and verdict from which create_keys makes `writes`.
-  ArenaBytes<WriteSet> deferred_encoding;
+  // The rest of what create_keys needs. The outcome is kCommitted.
+  ArenaBytes<WriteSet> deferred_results;
+  Stamp deferred_stamp;
+  uint32_t deferred_effect_count = 0;
   uint32_t memory_bytes;
   // Its part of WriteSets::get_unresolved_bytes. memory_bytes grows if deferred keys are created.
   uint32_t unresolved_bytes = 0;

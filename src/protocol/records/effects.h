@@ -52,6 +52,7 @@ struct Effect {
   // If stores_request_row().
   RequestRowHeader request_header;
 
+  // RowExpander also reads this encoding.
   void visit_fields(auto& visit) {
     visit(kind, partition, item);
     if (kind == EffectKind::kReadRange) visit(end_item);
@@ -123,50 +124,5 @@ class EffectWriter {
   }
   return decoder.is_empty();
 }
-
-struct Row {
-  RowKey key;
-  // For a delta, the integer to add.
-  Value value;
-  bool is_delta = false;
-};
-
-// Expands effects into rows, with reused buffers.
-class RowExpander {
- public:
-  // Calls `visit` with each row that `effects` write under `verdict`. A rejection writes only its request id.
-  // The bytes of a row are valid only during its call.
-  [[nodiscard]] bool visit_rows(const EffectList& effects, const Verdict& verdict, const auto& visit) {
-    return visit_effects(effects, [&](const Effect& effect, uint64_t partition_hash) {
-      const bool is_copied_request = effect.kind == EffectKind::kCopiedRequest;
-      if (verdict.outcome != Outcome::kCommitted && !effect.stores_request_row() && !is_copied_request)
-        return;
-      Row row{.key = {RowKind::kItem, effect.partition, effect.item, partition_hash}, .value = effect.value};
-      if (effect.kind == EffectKind::kAdd) {
-        row.value = Value::make_integer(effect.amount);
-        row.is_delta = true;
-      } else if (effect.kind == EffectKind::kStampedPut) {
-        buffer_.append_bytes(effect.item);
-        buffer_.append_bytes(
-            {make_stamp_suffix(verdict.stamp, effect.operation_index).data(), kStampSuffixBytes});
-        row.key.kind = RowKind::kStampedItem;
-        row.key.item = buffer_.get_view();
-      } else if (effect.stores_request_row()) {
-        append_encoded(buffer_, RequestRowValue{effect.request_header, verdict});
-        row.key.kind = effect.kind == EffectKind::kRequest ? RowKind::kRequest : RowKind::kShadowRequest;
-        row.value = Value::make_bytes(buffer_.get_view());
-      } else if (is_copied_request) {
-        row.key.kind = RowKind::kRequest;
-      } else if (effect.kind != EffectKind::kPut) {
-        return;
-      }
-      visit(row);
-      clear_shard_buffer(buffer_);
-    });
-  }
-
- private:
-  ByteBuffer buffer_;
-};
 
 }  // namespace tideline

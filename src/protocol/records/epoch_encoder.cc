@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kMinCompressedBytes = 256;
 // LZ4 rarely gains on packed records. After it has saved less than 1 / kMinGainDivisor of a body, it skips
 // the following bodies, unless they have shrunk too little to be well packed.
-constexpr size_t kMinGainDivisor = 32;
-constexpr size_t kCompressionPauseBytes = size_t{64} << 10;
+constexpr size_t kMinGainDivisor = 8;
+constexpr size_t kCompressionPauseBytes = size_t{256} << 10;
 constexpr uint8_t kNoTemplate = UINT8_MAX;
 
 // All replicas of a worker share these, so they stay cached.

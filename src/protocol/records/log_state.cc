@@ -7,6 +7,9 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxPrefetchBytes = 8192;
+// An encoded state grows in parts of about this size, which are still cached when they are copied.
+constexpr size_t kStatePartBytes = size_t{60} << 10;
+constexpr RecordId kStatePrefetchDistance = 16;
 // In an encoded state, it precedes the RetentionRecord, if there is one. No open record has this id.
 constexpr uint8_t kRetentionMarker = 0;
 
@@ -55,7 +58,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
     switch (kind) {
       case RecordKind::kPrepare:
         // The epoch's own ClockRecord is its last record.
-        add_open_record(next_record_id_++, {.record = RecordBytes(bytes), .preceding_clock = clock_});
+        add_open_record(next_record_id_++, bytes, {}, clock_);
         break;
       case RecordKind::kCommit:
         if (!open_commit(bytes)) return false;
@@ -90,9 +93,10 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
   return true;
 }
 
-[[gnu::flatten]] void LogState::add_open_record(RecordId id, OpenRecord open_record) {
-  open_record_bytes_ += open_record.get_size();
-  open_records_.insert_record(id, std::move(open_record));
+[[gnu::flatten]] void LogState::add_open_record(RecordId id, std::string_view record, RecordBytes&& prepare,
+                                                uint64_t preceding_clock) {
+  open_record_bytes_ += record.size() + prepare.get_size();
+  open_records_.emplace_record(id, record, std::move(prepare), preceding_clock);
 }
 
 [[gnu::flatten]] bool LogState::close_record(RecordId id) {
@@ -114,21 +118,21 @@ bool LogState::apply_clock(Decoder& fields, RecordId first_id) {
 bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
   RecordId prepare_id = 0;
   if (!fields.read(prepare_id)) return false;
-  OpenRecord open_record{.record = RecordBytes(bytes)};
+  RecordBytes prepare_bytes;
   if (prepare_id != 0) {
     OpenRecord* prepare = open_records_.find_record(prepare_id);
     if (prepare == nullptr) return false;
-    open_record.prepare = std::move(prepare->record);
-    open_record_bytes_ -= open_record.prepare.get_size();
+    prepare_bytes = std::move(prepare->record);
+    open_record_bytes_ -= prepare_bytes.get_size();
     close_record(prepare_id);
     lowest_committed_prepare_ = std::min(lowest_committed_prepare_, prepare_id);
   }
-  add_open_record(next_record_id_++, std::move(open_record));
+  add_open_record(next_record_id_++, bytes, std::move(prepare_bytes));
   return true;
 }
 
 bool LogState::open_commit(std::string_view bytes) {
-  add_open_record(next_record_id_++, {.record = RecordBytes(bytes)});
+  add_open_record(next_record_id_++, bytes);
   if (observer_ == nullptr) return true;
   CommitRecord record;
   if (!decode_record(bytes, record)) return false;
@@ -173,6 +177,7 @@ bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) 
 
 void LogState::prefetch_resolved_records(Decoder records) {
   resolved_ids_.clear();
+  closed_ids_.clear();
   for (std::string_view bytes; !records.is_empty() && records.read(bytes);) {
     RecordKind kind{};
     RecordId id = 0;
@@ -185,14 +190,17 @@ void LogState::prefetch_resolved_records(Decoder records) {
     }
     open_records_.prefetch_record(id);
     if (kind == RecordKind::kResolve) resolved_ids_.push_back(id);
+    if (kind == RecordKind::kClose) closed_ids_.push_back(id);
+  }
+  for (const RecordId id : closed_ids_) {
+    if (const OpenRecord* entry = open_records_.find_record(id)) entry->record.prefetch_owner();
   }
   for (const RecordId id : resolved_ids_) {
     const OpenRecord* entry = open_records_.find_record(id);
     if (entry == nullptr) continue;
-    for (const RecordBytes* record : {&entry->record, &entry->prepare}) {
-      prefetch_bytes(record->get_view().data(), std::min(record->get_size(), 4 * kCacheLineBytes));
-      record->prefetch_owner();
-    }
+    entry->prefetch_bytes();
+    entry->record.prefetch_owner();
+    entry->prepare.prefetch_owner();
   }
 }
 
@@ -226,24 +234,33 @@ void LogState::visit_pending_writes(RecordId min_id,
   open_records_.visit_all(visit_record, min_id);
 }
 
+// A hot shard has 100,000 open records, and its worker does nothing else meanwhile.
 absl::Cord LogState::encode_state() const {
   absl::Cord state;
-  std::string bytes = encode(next_record_id_, clock_, epoch_decoder_.encode_state());
+  ByteBuffer bytes;
+  const auto move_bytes_to_state = [&] {
+    state.Append(std::string(bytes.get_view()));
+    bytes.clear();
+  };
+  append_encoded(bytes, next_record_id_, clock_, epoch_decoder_.encode_state());
   if (retention_.horizons.clock != 0) append_encoded(bytes, kRetentionMarker, retention_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
+    if (const OpenRecord* later = open_records_.find_record(id + kStatePrefetchDistance))
+      later->prefetch_bytes();
     append_encoded(bytes, id);
     for (const RecordBytes* record : {&open_record.record, &open_record.prepare}) {
       if (record->is_shared()) {
         append_encoded(bytes, record->get_view().size());
-        state.Append(std::exchange(bytes, {}));
+        move_bytes_to_state();
         state.Append(record->share_bytes());
       } else {
         append_encoded(bytes, record->get_view());
       }
     }
     append_encoded(bytes, open_record.preceding_clock);
+    if (bytes.get_size() >= kStatePartBytes) move_bytes_to_state();
   });
-  state.Append(std::move(bytes));
+  move_bytes_to_state();
   return state;
 }
 
@@ -265,7 +282,7 @@ bool LogState::decode_state(std::string_view bytes) {
     uint64_t preceding_clock = 0;
     if (!decoder.read(preceding_clock)) return false;
     if (is_planted(PlantedBug::checkpoint_drops_prepare_clock)) preceding_clock = clock_;
-    add_open_record(id, {RecordBytes(record), RecordBytes(prepare), preceding_clock});
+    add_open_record(id, record, RecordBytes(prepare), preceding_clock);
   }
   return true;
 }

@@ -15,6 +15,7 @@
 #include "protocol/records/record_bytes.h"
 #include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
+#include "protocol/records/row_expander.h"
 
 namespace tideline {
 
@@ -77,16 +78,24 @@ class LogState {
  private:
   // Encodings, from the kind on.
   struct OpenRecord {
+    OpenRecord(std::string_view record, RecordBytes&& prepare, uint64_t preceding_clock)
+        : record(record), prepare(std::move(prepare)), preceding_clock(preceding_clock) {}
+
     RecordBytes record;
     // The PrepareRecord that a WritesRecord closed, if any.
     RecordBytes prepare;
     // For a PrepareRecord: the clock that was logged before its epoch, which its vote has at least.
-    uint64_t preceding_clock = 0;
+    uint64_t preceding_clock;
 
     size_t get_size() const { return record.get_size() + prepare.get_size(); }
+    void prefetch_bytes() const {
+      record.prefetch_start();
+      prepare.prefetch_start();
+    }
   };
 
-  void add_open_record(RecordId id, OpenRecord open_record);
+  void add_open_record(RecordId id, std::string_view record, RecordBytes&& prepare = {},
+                       uint64_t preceding_clock = 0);
   // Returns false if the record is not open.
   bool close_record(RecordId id);
   bool apply_clock(Decoder& fields, RecordId first_id);
@@ -103,6 +112,7 @@ class LogState {
   RecordWindow<OpenRecord> open_records_;
   uint64_t open_record_bytes_ = 0;
   std::vector<RecordId> resolved_ids_;
+  std::vector<RecordId> closed_ids_;
   RecordId next_record_id_ = 1;
   RecordId lowest_committed_prepare_ = UINT64_MAX;
   uint64_t clock_ = 0;

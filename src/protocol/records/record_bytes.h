@@ -40,6 +40,8 @@ class RecordBytes {
   size_t get_size() const { return size_; }
   std::string_view get_view() const { return {is_shared() ? (*shared_bytes_)->data() : arena_bytes_, size_}; }
   bool is_shared() const { return size_ > kMaxUnsharedBytes; }
+  // Starts to load the bytes of a typical record.
+  void prefetch_start() const { prefetch_bytes(get_view().data(), std::min(size_, 4 * kCacheLineBytes)); }
   // Starts to load what destroying it will access.
   void prefetch_owner() const {
     if (size_ > 0) ChunkArena::prefetch_chunk(arena_bytes_);

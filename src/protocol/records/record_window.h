@@ -17,12 +17,15 @@ template <typename T>
 class RecordWindow {
  public:
   // `id` is greater than all earlier ones.
-  void insert_record(uint64_t id, T value) {
+  void insert_record(uint64_t id, T value) { emplace_record(id, std::move(value)); }
+  // Like insert_record. `arguments` must not refer to a value of the window.
+  template <typename... Arguments>
+  void emplace_record(uint64_t id, Arguments&&... arguments) {
     if (id != first_id_ + window_.size()) [[unlikely]] {
       while (!window_.empty()) retire_first();
       first_id_ = id;
     }
-    window_.emplace_back(std::move(value));
+    window_.emplace_back(std::in_place, std::forward<Arguments>(arguments)...);
     ++size_;
     // The next slots were last used a round trip ago.
     prefetch_object(&window_.back() + kPrefetchDistance);
@@ -42,7 +45,11 @@ class RecordWindow {
     if (find_record(id) == nullptr) return false;
     --size_;
     window_[id - first_id_].reset();
-    for (; !window_.empty() && !window_.front(); ++first_id_) window_.pop_front();
+    if (id != first_id_) return true;
+    for (; !window_.empty() && !window_.front(); ++first_id_) {
+      prefetch_memory(&window_[2 * kPrefetchDistance]);
+      window_.pop_front();
+    }
     return true;
   }
   void prefetch_record(uint64_t id) const {

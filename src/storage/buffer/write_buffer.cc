@@ -18,6 +18,11 @@ constexpr size_t kFirstExtentBytes = 1024;
 constexpr size_t kSmallExtentCount = 5;
 constexpr size_t kMaxVersionBytes = sizeof(RowVersion::clock) + kMaxVarintBytes;
 
+// Faster than write_encoded, but the integer may overwrite kMaxVarintBytes.
+char* write_padded_encoding(char* output, const auto& value) {
+  return run_encoder(codec_internal::PaddedSink{output}, value).cursor;
+}
+
 // Chains whose hashes collide are merged.
 constexpr auto kMatchAnyChain = [](uint64_t /*reference*/) { return true; };
 
@@ -34,32 +39,36 @@ WriteBuffer::~WriteBuffer() {
   TreeRows& rows = trees_[tree];
   const size_t max_key_size = kMaxKeyOverheadBytes + key.partition.size() + key.item.size();
   const size_t max_value_size = 1 + kMaxVarintBytes + value.bytes.size();
-  TIDELINE_CHECK(max_key_size <= UINT16_MAX && max_value_size <= BufferedRow::kMaxValueSize);
   // The slack is less than the bound of any row, so an extent that one large row has sized gets no other.
   const size_t max_row_size = sizeof(BufferedRow) + max_key_size + max_value_size + kMaxVersionBytes;
   if (rows.extents.empty() || max_row_size > static_cast<size_t>(rows.limit - rows.extents.back().end))
+      [[unlikely]] {
+    // A row that exceeds these limits fits no block.
+    TIDELINE_CHECK(max_key_size <= UINT16_MAX && max_value_size <= BufferedRow::kMaxValueSize);
     add_extent(rows, max_row_size);
-  char* const position = rows.extents.back().end;
+  }
+  RowExtent& extent = rows.extents.back();
+  char* const position = extent.end;
   // Many buffers are appended to in turn, which the hardware prefetcher does not follow.
   constexpr size_t kPrefetchDistance = 256;
   prefetch_memory(position + kPrefetchDistance);
   prefetch_memory(position + kPrefetchDistance + 64);
   char* const key_begin = position + sizeof(BufferedRow);
   char* const key_end = write_stored_key(key, key_begin);
-  char* const value_end = write_encoded(key_end, value);
+  char* const value_end = write_padded_encoding(key_end, value);
   char* end = value_end;
   if (tree == kRequestTree) {
     max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix({key_begin, key_end}));
   } else {
     std::memcpy(end, &version.clock, sizeof(version.clock));
     end += sizeof(version.clock);
-    if (version.delta_amount) end = write_encoded(end, *version.delta_amount);
+    if (version.delta_amount) end = write_padded_encoding(end, *version.delta_amount);
     max_clock_ = std::max(max_clock_, version.clock);
   }
   auto* row = new (position)
       BufferedRow{nullptr, static_cast<uint32_t>(value_end - key_end), static_cast<uint32_t>(end - value_end),
                   static_cast<uint16_t>(key_end - key_begin)};
-  rows.extents.back().end = end;
+  extent.end = end;
   ++rows.row_count;
   if (rows.is_indexed) {
     // Reading the partition back from the new row would wait for its stores.

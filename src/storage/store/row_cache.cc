@@ -56,11 +56,11 @@ inline size_t RowCache::get_page_index(uint64_t hash) const {
 
 void RowCache::prefetch_rows(std::span<const uint64_t> hashes) const {
   static_assert(sizeof(Slot) == kSlotBytes);
-  constexpr size_t kTypicalProbeCount = 3;
+  constexpr size_t kTypicalProbeCount = 2;
   if (pages_.empty()) return;
   for (const uint64_t hash : hashes) {
     const Slot* slots = pages_[get_page_index(hash)].slots;
-#pragma GCC unroll 3
+#pragma GCC unroll 2
     for (size_t distance = 0; distance < kTypicalProbeCount; ++distance) {
       prefetch_memory(&slots[(hash + distance) % kSlotCount]);
     }
