@@ -34,3 +34,38 @@ Huge pages for the whole heap had been [rejected](performance.md) at a rate wher
 
 The heap never makes a worker wait: a thread of its own faults the pages in, and an allocation that finds none falls back to mimalloc. An arena of mimalloc's own was not built, because each thread takes
 32 MiB of it at once, all of which would have to be resident. Only the workers use the heap, so that caches cannot fill it.
+
+The heap then got blocks of up to 8 MiB. On a hot shard's worker, prefetches into the tables of its commits and request ids, which have several MiB, had been 9% of the time.
+
+## Smaller changes to the workers
+
+Each row is relative to the one above it. The comparisons repeat within about 1%.
+
+| Change | Instructions | Time of `payments`, three comparisons |
+|---|---|---|
+| With `HugePageHeap` | 34,600 | |
+| `RowExpander` reads effects straight into rows, and copies a request's header. A deferred write set keeps its effects without encoding them again. Arenas prefetch 1 KiB ahead | 33,700 | -1 to -3% |
+| LZ4 pauses unless it saves an eighth, instead of 3%. Open records are built in their slots. The splitter routes the first partition once | About 32,600 | -1 to -2% |
+| The row cache prefetches two slots instead of three | | 0 to -1% |
+
+Together with the larger blocks, these took 8 and 9% off the hot worker of `merchant`. The pause of LZ4 costs 1% more WAN bytes in `payments`, and 3% in `merchant`.
+
+A checkpoint encoded the open records into one growing string, with two passes for each field. It now writes cached parts of 60 KiB. A hot shard's worker stalls for that time; the gain was not measured by itself.
+
+## The generators
+
+A quarter of their time was cache misses, mostly on the benchmark's own state of a request when an answer arrives. Answers now wait for a batch of 16, with the time of their arrival, and are prefetched together.
+The callbacks fell from 5.5 to 1.4% of a generator's samples at 60,000/s (one run each). A prefetch hint in the library's `Callbacks` would spare the copy of each result, but was not worth a public field.
+
+## What did not work
+
+| Option | Result |
+|---|---|
+| The program's code in huge pages | -1 to +3%, in four comparisons |
+| `-march=x86-64-v3`, link-time optimization, no frame pointer and no SLP vectorizer, all together | -2 to -7%. That does not pay for excluding older processors, and for link-time optimization in every test program |
+| Batches of 48 pieces instead of 16 | +1 to +6%. They overlap more misses, but the pieces no longer fit the first-level cache |
+| Batches of 8 | +1 to +2% |
+
+- Wrong guess: that the code leaves the cache between ticks, and its misses are a large fixed cost. Halving the tick of 2.4 ms costs only 7 to 12%, epochs included.
+- Wrong guess: that time follows instructions. The second row above removed 3% of them from the costliest function, and a visible stall, for 1 to 3%.
+- The same build takes 6.5 to 15 µs in the replay, depending on what else the host runs. A saturated machine is such a neighbor to itself.

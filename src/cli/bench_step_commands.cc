@@ -12,6 +12,7 @@
 #include "bench/output_file.h"
 #include "bench/report/text_report.h"
 #include "cli/bench_flags.h"
+#include "server/runtime/process_allocator.h"
 
 namespace tideline {
 namespace {
@@ -44,6 +45,9 @@ void run_load(const StepFlags& flags) {
 }
 
 void run_generate(const StepFlags& flags) {
+  // It only sizes the heaps.
+  constexpr uint64_t kMemoryBudgetBytes = uint64_t{4} << 30;
+  configure_process_allocator(kMemoryBudgetBytes);
   const bool has_parent = !flags.progress_file.empty();
   // If the parent has ended already, its memory files are gone, and the workload cannot be read.
   if (has_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -66,7 +70,8 @@ void run_generate(const StepFlags& flags) {
               << bench::format_progress(plan, progress) << std::flush;
   };
   bench::write_generator_result(
-      flags.output_file, bench::run_generator(config, plan, site, flags.generator_index, handle_progress));
+      flags.output_file,
+      bench::run_generator(config, plan, site, flags.generator_index, handle_progress, prefer_huge_pages));
 }
 
 // Merges the result files, and audits flags.slice unless flags.audit_files has the audits.

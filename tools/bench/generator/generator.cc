@@ -38,7 +38,8 @@ void report_progress(const RunPlan& plan, PaymentClient& client, const ProgressH
 }  // namespace
 
 GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, SiteId site,
-                              uint32_t generator_index, const ProgressHandler& handle_progress) {
+                              uint32_t generator_index, const ProgressHandler& handle_progress,
+                              const std::function<void()>& prepare_client_thread) {
   if (const Duration delay = read_monotonic_clock() - plan.get_start_time(); delay > kMaxStartDelay) {
     throw std::runtime_error(fmt::format("--start-time was {:.0f} s ago", to_seconds(delay)));
   }
@@ -64,6 +65,7 @@ GeneratorResult run_generator(const ClusterConfig& config, const RunPlan& plan, 
     client_options.endpoints.resize(std::max<size_t>(count_gateways(config, site), 1));
   }
   PaymentClient client(config, plan, workload, accounts, floors, recorder, client_options);
+  client.get_client().schedule_task({}, prepare_client_thread);
   client.check_connection(accounts.get_ordinary(site, accounts.get_ordinary_count(site) - 1));
 
   const auto start_task = [](auto task) { return std::async(std::launch::async, task); };

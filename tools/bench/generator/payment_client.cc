@@ -136,19 +136,9 @@ Progress PaymentClient::take_progress() {
 
 void PaymentClient::submit_request(Request& request) {
   // Callbacks that capture only two pointers need no allocation.
-  client::Callbacks callbacks{.on_provisional =
-                                  [this, &request](const client::Result&) {
-                                    ++request.observation.provisional_count;
-                                    request.observation.provisional_time =
-                                        std::min(request.observation.provisional_time, get_elapsed_time());
-                                  },
-                              .on_final =
-                                  [this, &request](const client::Result& result) {
-                                    prefetch_object(&request);
-                                    handle_final_result(request, result);
-                                    requests_.release_slot(request.slot);
-                                    pending_.remove_request();
-                                  }};
+  client::Callbacks callbacks{
+      .on_provisional = [this, &request](const client::Result&) { queue_answer(request, nullptr); },
+      .on_final = [this, &request](const client::Result& result) { queue_answer(request, &result); }};
   pending_.add_request();
   if (request.payment.kind == PaymentKind::kInteractive) {
     const auto body = [this, &request](client::InteractiveTransaction& attempt) {
@@ -176,10 +166,40 @@ client::RequestOptions PaymentClient::make_request_options(const Payment& paymen
   return options;
 }
 
-void PaymentClient::handle_final_result(Request& request, const client::Result& result) {
+void PaymentClient::queue_answer(Request& request, const client::Result* final_result) {
+  if (queued_answer_count_ == queued_answers_.size()) handle_queued_answers();
+  QueuedAnswer& answer = queued_answers_[queued_answer_count_++];
+  answer.request = &request;
+  answer.time = get_elapsed_time();
+  answer.is_final = final_result != nullptr;
+  if (answer.is_final) answer.result = *final_result;
+  if (std::exchange(has_answer_task_, true)) return;
+  client_.schedule_task({}, [this] {
+    has_answer_task_ = false;
+    handle_queued_answers();
+  });
+}
+
+void PaymentClient::handle_queued_answers() {
+  const auto answers = std::span(queued_answers_).first(std::exchange(queued_answer_count_, 0));
+  for (const QueuedAnswer& answer : answers)
+    answer.is_final ? prefetch_object(answer.request) : prefetch_object(&answer.request->observation);
+  for (const auto& [request, time, is_final, result] : answers) {
+    if (is_final) {
+      handle_final_result(*request, result, time);
+      requests_.release_slot(request->slot);
+      pending_.remove_request();
+    } else {
+      ++request->observation.provisional_count;
+      request->observation.provisional_time = std::min(request->observation.provisional_time, time);
+    }
+  }
+}
+
+void PaymentClient::handle_final_result(Request& request, const client::Result& result, Duration time) {
   const Payment& payment = request.payment;
   Observation& observation = request.observation;
-  observation.end_time = get_elapsed_time();
+  observation.end_time = time;
   observation.counts = result.counts;
   observation.ending = get_ending(request, result);
   observation.is_refused =

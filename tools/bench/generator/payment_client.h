@@ -1,6 +1,7 @@
 // Sends one generator's payments, follows each to its end, and enters the outcomes in a Ledger.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "bench/accounts/ledger.h"
@@ -50,6 +51,15 @@ class PaymentClient {
     std::string request_id;
   };
 
+  struct QueuedAnswer {
+    Request* request = nullptr;
+    // When the client library reported it.
+    Duration time{0};
+    bool is_final = false;
+    // Only if is_final.
+    client::Result result;
+  };
+
   Duration get_elapsed_time() const { return read_monotonic_clock() - start_time_; }
   client::ClientOptions add_failure_callback(client::ClientOptions options);
   void submit_request(Request& request);
@@ -57,7 +67,11 @@ class PaymentClient {
   void prepare_snapshot_read(Request& request) const;
   void schedule_capture(std::shared_ptr<const Payment> capture);
   client::RequestOptions make_request_options(const Payment& payment) const;
-  void handle_final_result(Request& request, const client::Result& result);
+  // `request` has left the cache since it was sent. Answers are handled in batches, whose cache misses
+  // overlap. `final_result` is null for a provisional answer.
+  void queue_answer(Request& request, const client::Result* final_result);
+  void handle_queued_answers();
+  void handle_final_result(Request& request, const client::Result& result, Duration time);
   void record_confirmed_result(const Request& request, const client::Result& result);
   void record_snapshot_read(const Request& request, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
@@ -78,6 +92,11 @@ class PaymentClient {
 
   // While requests are pending, only the client library's thread uses these and the recorder.
   rpc::SlotRing<Request> requests_;
+  // The first queued_answer_count_ are in use. The others keep the memory of their results.
+  std::array<QueuedAnswer, 16> queued_answers_;
+  size_t queued_answer_count_ = 0;
+  // The client library will call handle_queued_answers after its current answers.
+  bool has_answer_task_ = false;
   LedgerBuilder ledger_;
   // It has no accounts unless the workload has snapshot reads.
   TokenTable tokens_;
