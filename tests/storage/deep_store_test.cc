@@ -107,7 +107,8 @@ TEST_F(DeepStoreTest, FiltersOfRandomIdsBorrowMemoryAndShrinkInsteadOfVanishing)
            std::ranges::all_of(get_version()->runs[kRequestFamily],
                                [](const tideline::Run& run) { return run.tables.back().filter != nullptr; });
   });
-  const size_t max_filter_bytes = context_.budget.filters + context_.get_borrowable_filter_bytes();
+  const size_t max_filter_bytes =
+      context_.budget.filters + context_.get_borrowable_filter_bytes(StoreReadMode::kAll);
   ASSERT_LT(max_filter_bytes, 2 * kIdCount * 3 / 4);
   poll_until([&] { return context_.counters.filter_bytes <= max_filter_bytes; });
   EXPECT_GT(context_.counters.filter_bytes, 2 * context_.budget.filters);

@@ -92,7 +92,8 @@ struct StoreContext {
   }
   // What the filters of one leader's requests may take from the row caches, which keep at least a quarter of
   // their memory.
-  size_t get_borrowable_filter_bytes() const {
+  size_t get_borrowable_filter_bytes(StoreReadMode mode) const {
+    if (mode != StoreReadMode::kAll) return 0;
     return (budget.row_caches - std::min(counters.resident_table_bytes.load(), budget.row_caches)) / 4 * 3 /
            std::max<size_t>(counters.serving_store_count, 1);
   }

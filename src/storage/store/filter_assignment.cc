@@ -19,6 +19,7 @@ struct Candidate {
   // A measure of the bytes of the first word for each read that it saves.
   double cost;
   double pass_rate;
+  bool has_requests;
   bool is_tested_by_writes;
   size_t word_count = 0;
 
@@ -46,7 +47,8 @@ std::vector<Candidate> list_candidates(Version& version, StoreReadMode mode) {
         const bool is_tested = family == kRequestFamily &&
                                is_tested_by_writes(version.runs[family].front(), entry.table->get_info());
         const double weight = family != kRequestFamily ? 1 : is_tested ? kRequestWeight : 1 / kRequestWeight;
-        candidates.push_back({&run, &entry, run_bytes / weight, kPassRatePerWord[family], is_tested});
+        candidates.push_back({&run, &entry, run_bytes / weight, kPassRatePerWord[family],
+                              family == kRequestFamily, is_tested});
       }
     }
   }
@@ -68,11 +70,17 @@ void choose_word_counts(std::vector<Candidate>& candidates, const FilterBudget& 
   }
   std::ranges::stable_sort(words, {}, &Word::cost);
   size_t used_bytes = 0;
+  size_t item_bytes = 0;
   for (const auto& [cost, index, candidate] : words) {
-    const bool may_borrow = candidate->is_tested_by_writes && index < kMaxBorrowedWordCount;
+    const size_t word_bytes = candidate->get_word_bytes();
+    // Requests that borrow leave the base to the items.
+    const bool may_borrow = candidate->has_requests
+                                ? candidate->is_tested_by_writes && index < kMaxBorrowedWordCount
+                                : item_bytes + word_bytes <= budget.base_bytes;
     const size_t max_bytes = budget.base_bytes + (may_borrow ? budget.borrowable_bytes : 0);
-    if (candidate->word_count < index || used_bytes + candidate->get_word_bytes() > max_bytes) continue;
-    used_bytes += candidate->get_word_bytes();
+    if (candidate->word_count < index || used_bytes + word_bytes > max_bytes) continue;
+    used_bytes += word_bytes;
+    item_bytes += candidate->has_requests ? 0 : word_bytes;
     ++candidate->word_count;
   }
 }

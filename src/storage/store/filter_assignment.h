@@ -8,7 +8,7 @@ namespace tideline {
 
 struct FilterBudget {
   size_t base_bytes = 0;
-  // Memory of the row caches. Only filters that every new request id is tested against may take it.
+  // Memory of the row caches. It is only for filters that every new request id is tested against.
   size_t borrowable_bytes = 0;
   // The most that one call reads from the disk, unless that is a single filter.
   size_t max_read_bytes = SIZE_MAX;

@@ -356,9 +356,9 @@ void VersionSet::publish_version(Version version) {
 
 void VersionSet::update_filters(Version& version) {
   const StoreReadMode mode = read_mode_;
-  if (assign_filters(
-          version, mode,
-          {context_.get_filter_share(mode), context_.get_borrowable_filter_bytes(), kMaxFilterReadBytes}) ||
+  if (assign_filters(version, mode,
+                     {context_.get_filter_share(mode), context_.get_borrowable_filter_bytes(mode),
+                      kMaxFilterReadBytes}) ||
       is_filter_load_queued_.exchange(true))
     return;
   context_.maintenance_pool.post_task([this] {

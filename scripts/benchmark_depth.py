@@ -1,0 +1,168 @@
+#!/usr/bin/env python3
+"""Measures a local cluster with deep stores: its throughput by depth, the catch-up of a node that was down,
+the rebuild of a wiped one, and its disks and memory under a retention. The data goes to $TMPDIR."""
+
+import argparse
+import collections
+import concurrent.futures
+import contextlib
+import re
+import threading
+import time
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+
+from run_benchmarks import Runner, evict_tables_until
+
+MEBIBYTE = 1 << 20
+DEPTH_FACTORS = (1, 3, 10)
+# A node's memory is this fraction of its two shards at the greatest depth.
+DATA_PER_MEMORY_BYTE = 30
+MIN_MEMORY_MIB = 256
+FILL_SECONDS = 10
+MEMORY_METRICS = (
+    "resident_memory_bytes",
+    "store_row_cache_bytes",
+    "store_resident_table_bytes",
+    "store_write_buffer_bytes",
+    "store_retained_version_bytes",
+    "store_filter_bytes",
+    "store_open_table_bytes",
+    "log_memory_bytes",
+)
+
+
+def read_metrics(directory: Path, node_name: str = "") -> collections.Counter[str]:
+    """Sums each metric over its labels, and over the running nodes whose names start with `node_name`."""
+    totals: collections.Counter[str] = collections.Counter()
+    for node in (directory / "cluster.toml").read_text().split("[[nodes]]")[1:]:
+        if f'name = "{node_name}' not in node:
+            continue
+        address = re.findall(r'metrics_address = "(.*)"', node)[0]
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{address}/metrics") as response:
+            for name, value in re.findall(r"(?m)^tideline_(\w+)\S* (\d\S*)$", response.read().decode()):
+                totals[name] += int(float(value))
+    return totals
+
+
+@contextlib.contextmanager
+def evict_tables(directory: Path) -> Iterator[None]:
+    stop_event = threading.Event()
+    thread = threading.Thread(target=evict_tables_until, args=(stop_event, directory))
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+class DepthRunner(Runner):
+    def __init__(self, options: argparse.Namespace) -> None:
+        super().__init__(options.program.resolve(), options.output_directory)
+        self.options = options
+        memory_mib = max(2 * options.shard_mib // DATA_PER_MEMORY_BYTE, MIN_MEMORY_MIB)
+        self.deep_cluster = f"--shards 2 --memory {memory_mib}MiB --log-retention 256MiB"
+
+    def run_load(self, name: str, directory: Path, arguments: str) -> float:
+        """Returns the confirmed transactions per second."""
+        arguments += f" --accounts {self.options.accounts} --dir {directory}"
+        return float(self.run_case(name, arguments)["confirmed_per_second"])
+
+    def run_peak(self, name: str, directory: Path, request_ids: str = "uuidv7") -> float:
+        arguments = f"--rate {self.options.peak_rate} --duration {FILL_SECONDS} --request-ids {request_ids}"
+        return self.run_load(name, directory, f"opaque {arguments}")
+
+    def fill_shards(self, directory: Path, shard_mib: int, request_ids: str = "uuidv7") -> int:
+        """Returns the MiB of the mean replica."""
+        while (size_mib := read_metrics(directory)["store_table_bytes"] // 6 // MEBIBYTE) < shard_mib:
+            self.run_peak("fill", directory, request_ids)
+        return size_mib
+
+    def measure_depth(self, request_ids: str) -> None:
+        with self.start_cluster(self.deep_cluster) as directory:
+            empty_rate = self.run_peak(f"{request_ids}/empty", directory, request_ids)
+            for factor in DEPTH_FACTORS:
+                target_mib = self.options.shard_mib * factor // DEPTH_FACTORS[-1]
+                size_mib = self.fill_shards(directory, target_mib, request_ids)
+                with evict_tables(directory):
+                    rate = self.run_peak(f"{request_ids}/depth-{factor}", directory, request_ids)
+                snapshot_count = read_metrics(directory)["store_snapshots_installed_total"]
+                print(f"{request_ids} at {size_mib} MiB: {rate / empty_rate:.0%}, {snapshot_count} snapshots")
+
+    def restart_node(self, directory: Path) -> tuple[float, collections.Counter[str]]:
+        """Returns the seconds until the cluster is healthy, and the node's metrics then."""
+        start_time = time.monotonic()
+        self.run_command("cluster fault start oregon --dir", directory)
+        self.run_command("status --wait 2h --dir", directory)
+        return time.monotonic() - start_time, read_metrics(directory, "oregon")
+
+    def measure_outage(self) -> None:
+        with self.start_cluster(self.deep_cluster) as directory:
+            self.fill_shards(directory, self.options.shard_mib)
+            load = f"opaque --rate {self.options.rate or 50_000} --duration {self.options.seconds or 1200}"
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                # The benchmark starts only on a healthy cluster.
+                run = executor.submit(self.run_load, "outage", directory, f"{load} --skip-load")
+                time.sleep(5)
+                self.run_command("cluster fault kill oregon --dir", directory)
+                run.result()
+            retained_mib = read_metrics(directory)["log_catch_up_bytes"] // MEBIBYTE
+            seconds, metrics = self.restart_node(directory)
+            print(
+                f"outage: {retained_mib} MiB of catch-up files on all nodes; in {seconds:.1f} s the node "
+                f"received {metrics['peer_received_bytes_total'] // MEBIBYTE} MiB, logged "
+                f"{metrics['log_written_bytes_total'] // MEBIBYTE} MiB and installed "
+                f"{metrics['store_snapshots_installed_total']} snapshots"
+            )
+
+    def measure_rebuild(self) -> None:
+        with self.start_cluster(self.deep_cluster) as directory:
+            self.fill_shards(directory, self.options.shard_mib)
+            self.run_command("cluster fault wipe-disk oregon --dir", directory)
+            seconds, metrics = self.restart_node(directory)
+            print(f"rebuild: {metrics['store_table_bytes'] / 1e6:.0f} MB in {seconds:.1f} s")
+
+    def measure_retention(self) -> None:
+        retention = self.options.retention
+        seconds = self.options.seconds or 1800
+        load = f"payments --rate {self.options.rate or 250_000} --duration {seconds} --request-ids random"
+        names = ("store_table_bytes", "log_retained_bytes", *MEMORY_METRICS)
+        with self.start_cluster() as directory, concurrent.futures.ThreadPoolExecutor() as executor:
+            self.run_command(
+                f"retention set --request-ids {retention} --history h/={retention} --confirm --dir", directory
+            )
+            run = executor.submit(self.run_load, "retention", directory, load)
+            print("MiB on all nodes:", *(name.removesuffix("_bytes") for name in names))
+            while concurrent.futures.wait([run], seconds / 12).not_done:
+                metrics = read_metrics(directory)
+                print(*(metrics[name] // MEBIBYTE for name in names), flush=True)
+            run.result()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=("uuidv7", "random", "outage", "rebuild", "retention"))
+    parser.add_argument("--program", type=Path, default=Path("build/tideline"))
+    parser.add_argument("--output-directory", type=Path, default=Path("build/benchmarks"))
+    parser.add_argument("--shard-mib", type=int, default=6144, help="greatest size of each of the two shards")
+    parser.add_argument("--accounts", type=int, default=1_000_000)
+    parser.add_argument("--peak-rate", type=int, default=400_000, help="more than two shards confirm")
+    parser.add_argument("--rate", type=int, help="of an outage (default: 50000) or a retention (250000)")
+    parser.add_argument("--seconds", type=int, help="of an outage (default: 1200) or a retention (1800)")
+    parser.add_argument("--retention", default="2m")
+    options = parser.parse_args()
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    runner = DepthRunner(options)
+    procedures = {
+        "outage": runner.measure_outage,
+        "rebuild": runner.measure_rebuild,
+        "retention": runner.measure_retention,
+    }
+    for case in options.cases:
+        procedures[case]() if case in procedures else runner.measure_depth(case)
+
+
+if __name__ == "__main__":
+    main()
