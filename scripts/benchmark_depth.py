@@ -63,7 +63,7 @@ class DepthRunner(Runner):
         super().__init__(options.program.resolve(), options.output_directory)
         self.options = options
         memory_mib = max(2 * options.shard_mib // DATA_PER_MEMORY_BYTE, MIN_MEMORY_MIB)
-        self.deep_cluster = f"--shards 2 --memory {memory_mib}MiB --log-retention 256MiB"
+        self.deep_cluster = f"--shards 2 --memory {memory_mib}MiB --log-retention {options.log_retention}"
 
     def run_load(self, name: str, directory: Path, arguments: str) -> float:
         """Returns the confirmed transactions per second."""
@@ -91,29 +91,16 @@ class DepthRunner(Runner):
                 snapshot_count = read_metrics(directory)["store_snapshots_installed_total"]
                 print(f"{request_ids} at {size_mib} MiB: {rate / empty_rate:.0%}, {snapshot_count} snapshots")
 
-    def restart_node(self, directory: Path) -> tuple[float, collections.Counter[str]]:
-        """Returns the seconds until the cluster is healthy, and the node's metrics then."""
-        start_time = time.monotonic()
-        self.run_command("cluster fault start oregon --dir", directory)
-        self.run_command("status --wait 2h --dir", directory)
-        return time.monotonic() - start_time, read_metrics(directory, "oregon")
-
     def measure_outage(self) -> None:
         with self.start_cluster(self.deep_cluster) as directory:
             self.fill_shards(directory, self.options.shard_mib)
-            load = f"opaque --rate {self.options.rate or 50_000} --duration {self.options.seconds or 1200}"
-            with concurrent.futures.ThreadPoolExecutor() as executor:
-                # The benchmark starts only on a healthy cluster.
-                run = executor.submit(self.run_load, "outage", directory, f"{load} --skip-load")
-                time.sleep(5)
-                self.run_command("cluster fault kill oregon --dir", directory)
-                run.result()
-            retained_mib = read_metrics(directory)["log_catch_up_bytes"] // MEBIBYTE
-            seconds, metrics = self.restart_node(directory)
+            fault = f"--fault node-crash --fault-site oregon --fault-duration {self.options.seconds or 1200}"
+            self.run_load("outage", directory, f"opaque --rate {self.options.rate or 50_000} {fault}")
+            self.run_command("status --wait 2h --dir", directory)
+            metrics = read_metrics(directory, "oregon")
             print(
-                f"outage: {retained_mib} MiB of catch-up files on all nodes; in {seconds:.1f} s the node "
-                f"received {metrics['peer_received_bytes_total'] // MEBIBYTE} MiB, logged "
-                f"{metrics['log_written_bytes_total'] // MEBIBYTE} MiB and installed "
+                f"outage: since its start, the node received {metrics['peer_received_bytes_total'] >> 20} "
+                f"MiB, logged {metrics['log_written_bytes_total'] >> 20} MiB and installed "
                 f"{metrics['store_snapshots_installed_total']} snapshots"
             )
 
@@ -121,8 +108,11 @@ class DepthRunner(Runner):
         with self.start_cluster(self.deep_cluster) as directory:
             self.fill_shards(directory, self.options.shard_mib)
             self.run_command("cluster fault wipe-disk oregon --dir", directory)
-            seconds, metrics = self.restart_node(directory)
-            print(f"rebuild: {metrics['store_table_bytes'] / 1e6:.0f} MB in {seconds:.1f} s")
+            start_time = time.monotonic()
+            self.run_command("cluster fault start oregon --dir", directory)
+            self.run_command("status --wait 2h --dir", directory)
+            table_bytes = read_metrics(directory, "oregon")["store_table_bytes"]
+            print(f"rebuild: {table_bytes / 1e6:.0f} MB in {time.monotonic() - start_time:.1f} s")
 
     def measure_retention(self) -> None:
         retention = self.options.retention
@@ -151,6 +141,7 @@ def main() -> None:
     parser.add_argument("--peak-rate", type=int, default=400_000, help="more than two shards confirm")
     parser.add_argument("--rate", type=int, help="of an outage (default: 50000) or a retention (250000)")
     parser.add_argument("--seconds", type=int, help="of an outage (default: 1200) or a retention (1800)")
+    parser.add_argument("--log-retention", default="256MiB", help="of the clusters with two shards")
     parser.add_argument("--retention", default="2m")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True, exist_ok=True)
