@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "model/limits.h"
+#include "model/partition_set.h"
 #include "model/value.h"
 #include "ports/row_access.h"
 
@@ -40,10 +42,13 @@ struct PageRequest {
   // The page ends with the entry that takes Page::entries to this size. It may end earlier, even without
   // entries, because the work for one page is bounded.
   size_t max_bytes = 1;
+  // If it is not null, only its partitions match.
+  const PartitionSet* partitions = nullptr;
 
   bool matches_row(std::string_view row_partition, std::string_view row_item) const {
     return row_partition.starts_with(partition_prefix) && !is_system_partition(row_partition) &&
-           (!item || *item == row_item);
+           (!item || *item == row_item) &&
+           (partitions == nullptr || partitions->contains(row_partition, hash_bytes(row_partition)));
   }
 };
 

@@ -39,8 +39,9 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       origin_(services.commit, replica.shard, executor_, admission_, open_attempts_, participant_, decider_),
       handover_(replica, links_, is_pinned),
       idle_schedule_(services.topology.shards.size(), services.options.heartbeat_interval),
-      retention_(services.clock, router_, services.topology.shards.size(), builder_,
-                 replica.applier.get_state(), executor_.get_expiry_check()),
+      retention_(services.clock, router_, services.topology, builder_, replica.applier.get_state(),
+                 executor_.get_expiry_check()),
+      splits_(replica, builder_, executor_, term_id_),
       next_seal_(context_.clock.now) {
   synchronize_links();
   replica.store.set_serving(true);
@@ -56,6 +57,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
   }
   builder_.resume_from_state(state);
   retention_.resume_from_state(state);
+  splits_.resume_from_state(state);
   executor_.evict_writes(replica.applier.get_applied_index());
   const bool are_records_valid = state.visit_open_records(*this);
   TIDELINE_CHECK(are_records_valid);
@@ -88,7 +90,8 @@ void Leader::synchronize_links() {
 
 void Leader::plan_move() {
   const FollowerLink* learner = find_link(replica_.get_membership().get_learner());
-  quorum_.plan_move({.has_learner_caught_up = learner != nullptr && learner->has_caught_up(),
+  quorum_.plan_move({.is_membership_stable = !splits_.is_pending(),
+                     .has_learner_caught_up = learner != nullptr && learner->has_caught_up(),
                      .is_learner_healthy = learner != nullptr && learner->is_healthy()});
 }
 
@@ -146,6 +149,7 @@ void Leader::run_timers() {
 }
 
 void Leader::replicate_epochs() {
+  splits_.advance_split();
   if (quorum_.advance_quorum()) broadcast_status();
   if (builder_.is_needed() && context_.clock.is_due(next_seal_)) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();
@@ -166,12 +170,12 @@ void Leader::advance_clock() {
 LeaderClock Leader::take_clock() {
   idle_schedule_.record_demand(context_.clock.now);
   advance_clock();
-  return {builder_.take_position(), builder_.get_clock()};
+  return {builder_.take_position(), builder_.get_clock(), splits_.get_last_child()};
 }
 
 void Leader::seal_epoch() {
   advance_clock();
-  retention_.complete_epoch();
+  if (!splits_.is_pending()) retention_.complete_epoch();
   quorum_.complete_header();
   lag_monitor_.record_sealed_epoch(builder_.get_index());
   Epoch epoch = builder_.seal_epoch(replica_.applier.get_applied_index());

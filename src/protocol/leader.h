@@ -11,6 +11,7 @@
 #include "protocol/replication/leader_quorum.h"
 #include "protocol/retention/retention_keeper.h"
 #include "protocol/snapshot/idle_schedule.h"
+#include "protocol/split/split_keeper.h"
 #include "protocol/worker_services.h"
 
 namespace tideline {
@@ -133,6 +134,7 @@ class Leader : private OpenRecordVisitor {
   Handover handover_;
   IdleSchedule idle_schedule_;
   RetentionKeeper retention_;
+  SplitKeeper splits_;
   Time next_seal_;
   // LeaderStatus::catch_up_index of the previous leader, which stands for the copies that have not answered.
   const EpochIndex inherited_catch_up_index_ =

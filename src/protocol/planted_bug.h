@@ -52,6 +52,10 @@ namespace tideline {
   X(age_without_round_trip)         /* A replica takes its own log for the newest. */                        \
   X(fresh_from_one_shard)           /* A fresh snapshot has the clock of only one leader. */                 \
   X(fresh_without_epoch)            /* A fresh snapshot takes the clock of a leader that may be deposed. */  \
+  X(serve_after_split)              /* A parent executes pieces on the partitions of its child. */           \
+  X(split_with_open_prepare)        /* A split does not wait for the prepares of its partitions. */          \
+  X(split_with_open_writes)         /* A split does not wait for the unconfirmed writes of its partitions. */\
+  X(page_without_children)          /* The pages of a bucket end with those of its first shard. */           \
   X(vote_for_stale_log)             /* A replica votes for a candidate whose log is behind its own. */
 
 // Only rare schedules reveal these bugs, so scripted tests must find them.
@@ -82,6 +86,13 @@ namespace tideline {
   Y(release_later_log)          /* A copy obeys a release although its log ends after it. */              \
   Y(release_only_copies)        /* A node without a copy ignores releases. */                             \
   Y(ignore_promised_bound)      /* A copy without its epochs ignores a bound that a leader has set. */    \
+  Y(forget_split_as_new_leader) /* A new leader takes the partitions of its shard from its topology. */   \
+  Y(finish_split_at_once)       /* A parent drops the child's rows before the child has a durable epoch. */ \
+  Y(child_without_clock)        /* The clock of a child starts at 0. */                                   \
+  Y(child_without_retention)    /* A child starts without the horizons of its parent. */                  \
+  Y(read_parent_after_split)    /* A parent serves snapshot reads of the partitions of its child. */      \
+  Y(fresh_without_children)     /* A fresh snapshot awaits only the leaders in the gateway's topology. */ \
+  Y(elect_empty_child)          /* A replica of a child campaigns without the inherited rows. */          \
   Y(ignore_veto)                /* A candidate does not ask for the watermarks of other nodes. */
 
 // clang-format on

@@ -20,6 +20,7 @@ namespace tideline {
 class ReplicaSchedule {
  public:
   ReplicaSchedule(size_t shard_count, WorkerClock& clock) : clock_(clock), entries_(shard_count) {}
+  void set_shard_count(size_t shard_count) { entries_.resize(shard_count); }
 
   // Replaces the replicas, and activates them.
   void set_replicas(std::span<const std::unique_ptr<Replica>> replicas);

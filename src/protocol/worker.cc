@@ -46,6 +46,14 @@ class Worker::State {
     }
   }
 
+  void set_topology(const Topology& topology) {
+    services.set_topology(topology);
+    replicas_by_shard_.resize(topology.shards.size());
+    read_server.set_shard_count(topology.shards.size());
+    schedule.set_shard_count(topology.shards.size());
+    schedule.activate_all_replicas();
+  }
+
   void add_replica(ReplicaDisk disk, const NodeStart& start) {
     const ShardId shard = disk.shard;
     VersionedReader& reader = disk.store->get_versioned_reader();
@@ -319,20 +327,23 @@ class Worker::State {
   bool is_own_shard(ShardId shard) const {
     return services.outbox.is_for_this_worker({get_message_type<VoteRequest>(), shard});
   }
-  bool names_valid_shards(const auto& message) const {
+  // The sender's topology may have children that this worker has yet to learn of.
+  static bool is_possible_shard(ShardId shard) { return shard < kMaxShardCount; }
+  static bool names_valid_shards(const auto& message) {
     bool is_valid = true;
     if constexpr (requires { message.attempt.decider; }) {
-      is_valid = is_shard(message.attempt.decider) && is_shard(message.attempt.id.origin);
+      is_valid = is_possible_shard(message.attempt.decider) && is_possible_shard(message.attempt.id.origin);
     }
-    if constexpr (requires { message.vote; }) is_valid &= is_shard(message.vote.shard);
-    if constexpr (requires { message.participant; }) is_valid &= is_shard(message.participant);
-    if constexpr (requires { message.decider; }) is_valid &= is_shard(message.decider);
+    if constexpr (requires { message.vote; }) is_valid &= is_possible_shard(message.vote.shard);
+    if constexpr (requires { message.participant; }) is_valid &= is_possible_shard(message.participant);
+    if constexpr (requires { message.decider; }) is_valid &= is_possible_shard(message.decider);
     return is_valid;
   }
 
   bool route_message(NodeId /*sender*/, const Publications& publications) {
     for (const auto& [position, slot] : publications.entries) {
-      if (!is_shard(position.shard) || slot >= kVoterCount) return false;
+      if (!is_possible_shard(position.shard) || slot >= kVoterCount) return false;
+      if (!is_shard(position.shard)) continue;
       services.tracker.record_publication(slot, position);
       schedule.record_stream_input(position.shard);
     }
@@ -364,7 +375,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId sender, const LeaderStatus& status) {
-    if (!is_shard(status.shard)) return false;
+    if (!is_shard(status.shard)) return is_possible_shard(status.shard);
     schedule.activate_replica(status.shard);
     services.tracker.compare_watermark(status.shard, {status.term, status.term_id, status.durable_index});
     if (services.tracker.get_contradicted_shard()) return true;
@@ -397,7 +408,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const SuccessorNotice& notice) {
-    if (!is_shard(notice.shard)) return false;
+    if (!is_shard(notice.shard)) return is_possible_shard(notice.shard);
     if (!services.topology.has_node(notice.node)) return true;
     services.cluster_view.record_successor(notice, services.clock.now);
     gateway.on_successor(notice.shard);
@@ -406,7 +417,7 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, CutAnnouncement& announcement) {
-    if (!is_shard(announcement.shard)) return false;
+    if (!is_shard(announcement.shard)) return is_possible_shard(announcement.shard);
     schedule.activate_all_replicas();
     services.tracker.record_cut_table(announcement.shard, std::move(announcement.table),
                                       announcement.is_final);
@@ -414,13 +425,13 @@ class Worker::State {
   }
 
   bool route_message(NodeId /*sender*/, const HotPartitionList& list) {
-    if (!is_shard(list.shard)) return false;
+    if (!is_shard(list.shard)) return is_possible_shard(list.shard);
     services.cluster_view.record_hot_partitions(list);
     return true;
   }
 
   bool route_message(NodeId /*sender*/, const PieceLimit& limit) {
-    if (!std::ranges::all_of(limit.shards, [&](ShardId shard) { return is_shard(shard); })) return false;
+    if (!std::ranges::all_of(limit.shards, is_possible_shard)) return false;
     services.piece_limits.record_limit(limit, services.clock.now + 2 * services.options.heartbeat_interval);
     return true;
   }
@@ -656,7 +667,7 @@ void Worker::receive_packet(NodeId sender, std::string_view packet) {
   state_->receive_packet(sender, packet);
 }
 
-void Worker::set_topology(const Topology& topology) { state_->services.set_topology(topology); }
+void Worker::set_topology(const Topology& topology) { state_->set_topology(topology); }
 
 void Worker::set_replica_shares(const ProtocolOptions& options) {
   ProtocolOptions& current = state_->services.options;

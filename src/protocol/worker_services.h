@@ -23,7 +23,7 @@ struct WorkerServices {
         peer_health(topology, node, options, cluster_view, clock.now),
         outbox(cluster_view, memory, options.memory_limits, topology.nodes.size(), node, config.worker_index,
                topology.assign_workers(node, config.worker_count), config.versions),
-        router(topology.shards.size(), node, cluster_view, outbox, clock.now, options),
+        router(node, cluster_view, outbox, clock.now, options),
         reporter(outbox, node, config.worker_index),
         replication{topology,        options,     node,  config.start, cluster_view, peer_health, tracker,
                     heartbeat_delay, is_stopping, clock, random,       log,          outbox,      host,
@@ -40,6 +40,8 @@ struct WorkerServices {
     topology = next;
     disk_space.set_node_count(topology.nodes.size());
     cluster_view.set_node_count(topology.nodes.size());
+    cluster_view.set_shard_count(topology.shards.size());
+    tracker.reserve_shards(topology.shards.size());
     outbox.set_nodes(topology);
     outbox.adopt_version(topology.cluster_version);
   }

@@ -95,7 +95,8 @@ class Replay {
     PassContent content;
     for (auto entry = states_.lower_bound(query.partition_prefix);
          entry != states_.end() && entry->first.starts_with(query.partition_prefix); ++entry) {
-      if (topology.find_shard(entry->first) == query.shard) read_partition(entry->first, query, content);
+      if (topology.splits.find_bucket(topology.find_shard(entry->first)) == query.shard)
+        read_partition(entry->first, query, content);
     }
     std::ranges::sort(content.entries);
     return content;

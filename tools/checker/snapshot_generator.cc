@@ -32,7 +32,7 @@ SnapshotGenerator::SnapshotGenerator(const Topology& topology, const WorkloadOpt
       run_prefix_(options.run_name + "-"),
       read_percent_(options.sends_snapshot_reads ? random_.draw_element(std::array{5, 20, 50}) : 0),
       sends_pages_(options.sends_pages),
-      partitions_by_shard_(topology.shards.size()) {}
+      partitions_by_bucket_(topology.get_bucket_count()) {}
 
 Transaction SnapshotGenerator::make_recent_read(const ReadOptions& options) {
   Transaction read{.read_options = options};
@@ -51,7 +51,8 @@ std::vector<Transaction> SnapshotGenerator::observe_request(const Transaction& t
     if (recent_operations_.size() == kRecentOperationCount)
       recent_operations_.erase(recent_operations_.begin());
     recent_operations_.push_back(make_read(operation));
-    partitions_by_shard_[topology_.find_shard(operation.partition)] = operation.partition;
+    partitions_by_bucket_[topology_.splits.find_bucket(topology_.find_shard(operation.partition))] =
+        operation.partition;
     if (is_bank_account(operation.partition) && std::ranges::count(bank_accounts_, operation.partition) == 0)
       bank_accounts_.push_back(operation.partition);
   }
@@ -88,8 +89,8 @@ std::vector<Transaction> SnapshotGenerator::observe_answer(const Transaction& tr
 
 void SnapshotGenerator::start_passes(uint64_t clock, std::vector<Transaction>& reads) {
   for (int count = 0; count < kPassesPerPin; ++count) {
-    const auto shard = static_cast<ShardId>(random_.draw_index(partitions_by_shard_.size()));
-    const std::string_view partition = partitions_by_shard_[shard];
+    const auto shard = static_cast<ShardId>(random_.draw_index(partitions_by_bucket_.size()));
+    const std::string_view partition = partitions_by_bucket_[shard];
     if (partition.empty()) continue;
     // The prefix excludes other runs. One more character selects a kind of partition.
     const size_t prefix_size =
@@ -106,7 +107,7 @@ void SnapshotGenerator::start_passes(uint64_t clock, std::vector<Transaction>& r
 
 std::vector<Transaction> SnapshotGenerator::generate_final_reads() {
   Transaction read;
-  for (const std::string_view partition : partitions_by_shard_) {
+  for (const std::string_view partition : partitions_by_bucket_) {
     if (!partition.empty()) read.operations.push_back({OperationKind::kScan, partition});
   }
   if (read_percent_ == 0 || read.operations.empty()) return {};

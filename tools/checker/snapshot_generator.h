@@ -38,7 +38,7 @@ class SnapshotGenerator {
   std::vector<Operation> recent_operations_;
   // The bank accounts, and one partition of each shard, that the run has used so far.
   std::vector<std::string_view> bank_accounts_;
-  std::vector<std::string_view> partitions_by_shard_;
+  std::vector<std::string_view> partitions_by_bucket_;
   uint64_t highest_token_ = 0;
 };
 

@@ -52,7 +52,7 @@ class Admission {
   // True if a disk of `shard` is too full for a write. If `adds_data` is false, the write only deletes.
   bool lacks_disk_space(ShardId shard, bool adds_data) const {
     const Time now = context_.clock.now;
-    return !context_.disk_space.is_ample(now) &&
+    return !context_.disk_space.is_ample(now) && shard < context_.topology.shards.size() &&
            context_.disk_space.get_shard_space(context_.topology.shards[shard], now) >=
                (adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
   }

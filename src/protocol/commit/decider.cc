@@ -76,9 +76,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   const Attempt& attempt = request.attempt;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
   piece->keep_message({get_message_type<DecideRequest>(), get_shard()}, fields);
-  const auto is_shard = [&](const ExpectedVoter& voter) {
-    return voter.shard < context_.topology.shards.size();
-  };
+  const auto is_shard = [](const ExpectedVoter& voter) { return voter.shard < kMaxShardCount; };
   if (!piece->decode_content(request.piece, fields) || !std::ranges::all_of(request.other_voters, is_shard))
     return false;
   PendingAttempt* pending = find_or_create_attempt(attempt);
@@ -213,6 +211,8 @@ void Decider::reject_excess_appends(const VoteTally& tally, const Evaluation& ev
   std::vector<uint64_t> bytes_by_home(context_.topology.nodes.size());
   bytes_by_home[get_home(get_shard())] = evaluation.appended_byte_count;
   for (const auto& [shard, byte_count, last_append, max_home_bytes] : tally.get_appends()) {
+    // The origin's topology may be later than this one.
+    if (shard >= context_.topology.shards.size()) continue;
     uint64_t& home_bytes = bytes_by_home[get_home(shard)];
     home_bytes += byte_count;
     if (home_bytes <= max_home_bytes) continue;

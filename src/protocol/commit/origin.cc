@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "model/computed_operation.h"
 #include "protocol/commit/token_order.h"
 
 namespace tideline {
@@ -19,6 +20,11 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   void on_aborted(const PieceAbort& abort) override {
     if (abort.cause == Cause::kLeaderChanged) owner.open_attempts_.return_send(get_fields(), progress);
     owner.context_.outbox.report_abort(send, abort.cause);
+  }
+  void on_misrouted(ShardId child) override {
+    if (!can_forward()) return on_aborted({Cause::kLeaderChanged});
+    // Once the child is available, this worker's topology has it.
+    owner.context_.router.hold_message(child, get_envelope(), std::string(get_fields()));
   }
   void on_postponed(const Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
   // If the record that closes an earlier attempt is lost, the next leader reports that attempt as aborted,
@@ -66,10 +72,12 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   piece->send = submit.send;
   piece->lock_plan.priority.start_timestamp = submit.start_timestamp;
   piece->progress = std::move(progress);
-  if (!split_transaction(piece->rebase_view(submit.transaction, fields), shard_, context_.topology,
-                         context_.cluster_view, piece->content, piece->split)) {
-    return false;
-  }
+  const bool is_valid =
+      split_transaction(piece->rebase_view(submit.transaction, fields), shard_, context_.topology,
+                        context_.cluster_view, piece->content, piece->split);
+  if (context_.topology.splits.get_count() > 0 && redirect_send(*piece, submit.transaction, is_valid))
+    return true;
+  if (!is_valid) return false;
   if (!admit_remote_pieces(*piece)) {
     piece->on_aborted({Cause::kWorkerQueue});
     return true;
@@ -103,6 +111,29 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
     start_time = std::max(start_time, context_.clock.now + get_token_delay(context_, clock));
   const Time deadline = piece->progress.deadline;
   executor_.submit_piece(std::move(piece), start_time, deadline);
+  return true;
+}
+
+bool Origin::redirect_send(OriginPiece& piece, std::string_view transaction, bool is_split_valid) const {
+  const auto has_expressions = [](const Operation& operation) { return !operation.expressions.empty(); };
+  const bool may_have_exporter =
+      std::ranges::any_of(piece.split.remote_pieces, &RemotePiece::has_expressions) ||
+      (!piece.split.remote_pieces.empty() && std::ranges::any_of(piece.content.operations, has_expressions));
+  if (is_split_valid && !piece.content.operations.empty() && !may_have_exporter) return false;
+  Transaction decoded;
+  if (!decode(transaction, decoded) || decoded.operations.empty()) return false;
+  const auto is_local = [&](const Operation& operation) {
+    return context_.topology.find_shard(operation.partition) == shard_;
+  };
+  const ShardId start_shard = find_first_shard(context_.topology, decoded);
+  if (start_shard == shard_ ||
+      (find_exporter(decoded.operations).empty() && std::ranges::any_of(decoded.operations, is_local)))
+    return false;
+  if (piece.can_forward()) {
+    context_.router.forward_message({get_message_type<Submit>(), start_shard}, piece.get_fields());
+  } else {
+    piece.on_aborted({Cause::kLeaderChanged});
+  }
   return true;
 }
 

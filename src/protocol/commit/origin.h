@@ -30,6 +30,8 @@ class Origin {
   struct OriginPiece;
 
   bool submit_piece(const Submit& submit, std::string_view fields, SendProgress progress, Time start_time);
+  // Passes on a send that cannot start here any more, because of a split. Returns false if it can.
+  bool redirect_send(OriginPiece& piece, std::string_view transaction, bool is_split_valid) const;
   // Returns false if an overloaded shard of `piece` has asked to refuse its send.
   bool admit_remote_pieces(OriginPiece& piece) const;
   // Returns the time between the batches of cross-shard reads, or 0 if `piece` need not wait for one.

@@ -128,6 +128,9 @@ void DurabilityTracker::watch_dependencies(DurabilityWaiter& waiter) {
 }
 
 void DurabilityTracker::enqueue_waiter(DurabilityWaiter& waiter) {
+  if (const ShardId last_shard = std::prev(waiter.dependencies.end())->shard; last_shard >= shards_.size())
+      [[unlikely]]
+    reserve_shards(last_shard + 1);
   const auto get_distance = [&](const Position& entry) {
     return entry.index - shards_[entry.shard].watermark;
   };

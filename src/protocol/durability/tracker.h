@@ -47,6 +47,7 @@ class DurabilityWaiter : public ListHook<DurabilityWaiter> {
 class DurabilityTracker {
  public:
   explicit DurabilityTracker(size_t shard_count) : shards_(shard_count) {}
+  void reserve_shards(size_t shard_count) { shards_.resize(std::max(shard_count, shards_.size())); }
 
   // The voter in `slot` has synced `position`, which is in its current term.
   void record_publication(VoterSlot slot, const Position& position);
@@ -62,7 +63,9 @@ class DurabilityTracker {
   std::optional<ShardId> get_contradicted_shard() const { return contradicted_shard_; }
 
   Durability classify_position(const Position& position) const {
-    if (position.shard >= shards_.size()) return Durability::kLost;
+    // It may be that of a child that this worker has yet to learn of.
+    if (position.shard >= shards_.size()) [[unlikely]]
+      return position.shard < kMaxShardCount ? Durability::kPending : Durability::kLost;
     const ShardState& state = shards_[position.shard];
     if (position.term != state.term) return classify_other_term(state, position);
     return position.index <= state.watermark ? Durability::kDurable : Durability::kPending;
@@ -82,7 +85,9 @@ class DurabilityTracker {
   Position get_last_publication(ShardId shard) const;
   const CutTable& get_final_table(ShardId shard) const { return shards_[shard].final_table; }
   // Returns when the watermark of `shard` last advanced, or something began to wait for it.
-  Time get_last_progress(ShardId shard) const { return shards_[shard].last_progress; }
+  Time get_last_progress(ShardId shard) const {
+    return shard < shards_.size() ? shards_[shard].last_progress : now_;
+  }
   bool is_missing_cut_table(ShardId shard) const;
   // Grows whenever a table takes effect, which is the only way in which positions become lost.
   uint64_t get_table_count() const { return table_count_; }

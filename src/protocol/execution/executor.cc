@@ -26,7 +26,20 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Clu
       scheduler_(options, clock, cluster_view, counters, overlay_, evaluator_, piece_loader_, load_budget_,
                  hot_partitions_) {}
 
+void Executor::restrict_partitions(PartitionSet partitions, ShardId last_child) {
+  owned_partitions_ = std::move(partitions);
+  last_child_ = last_child;
+  remove_pieces([&](Piece& piece) { return refuse_if_misrouted(piece); });
+}
+
+bool Executor::refuse_if_misrouted(Piece& piece) const {
+  if (piece.content.is_within(owned_partitions_)) return false;
+  piece.on_misrouted(last_child_);
+  return true;
+}
+
 void Executor::submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline) {
+  if (last_child_ != 0 && refuse_if_misrouted(*piece)) return;
   piece_loader_.prefetch_rows(piece->content);
   uint64_t counted_hash = 0;
   for (const PieceOperation& operation : piece->content.operations) {

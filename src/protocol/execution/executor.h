@@ -24,6 +24,8 @@ class Executor {
   }
   // Destroys the waiting pieces for which `take_piece` returns true.
   void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece) { scheduler_.remove_pieces(take_piece); }
+  // From now on, every piece that uses another partition, waiting or new, gets Piece::on_misrouted.
+  void restrict_partitions(PartitionSet partitions, ShardId last_child);
 
   // Only within Piece::on_evaluated. See Evaluator::reject_evaluation.
   void reject_evaluation(const Verdict& rejection) { evaluator_.reject_evaluation(rejection); }
@@ -86,6 +88,9 @@ class Executor {
   uint64_t get_unresolved_count() const { return write_sets_.get_unresolved_count(); }
 
  private:
+  // Returns true if it has called Piece::on_misrouted.
+  bool refuse_if_misrouted(Piece& piece) const;
+
   const ProtocolOptions& options_;
   WorkerClock& clock_;
   EpochBuilder& builder_;
@@ -98,6 +103,9 @@ class Executor {
   Evaluator evaluator_;
   HotPartitions hot_partitions_;
   Scheduler scheduler_;
+  // It is 0 unless restrict_partitions has been called.
+  ShardId last_child_ = 0;
+  PartitionSet owned_partitions_;
 };
 
 }  // namespace tideline

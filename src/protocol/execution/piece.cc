@@ -16,6 +16,14 @@ bool PieceContent::decode_operations(std::string_view bytes) {
   return true;
 }
 
+bool PieceContent::is_within(const PartitionSet& partitions) const {
+  const auto is_member = [&](const PartitionName& partition) {
+    return partitions.contains(partition.name, partition.stored_hash);
+  };
+  return std::ranges::all_of(operations, is_member, &PieceOperation::partition_name) &&
+         std::ranges::all_of(request_rows, is_member, &RequestRow::partition_name);
+}
+
 void PieceContent::add_request_rows() {
   const PartitionName hashed_name = operations.empty() ? PartitionName() : operations.front().partition_name;
   for (const auto& [partition, role] : plan_rows(request_id, operations)) {

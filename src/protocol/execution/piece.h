@@ -4,6 +4,7 @@
 #include <forward_list>
 #include <memory>
 
+#include "model/partition_set.h"
 #include "model/transaction.h"
 #include "protocol/execution/evaluation.h"
 #include "protocol/execution/scan_buffer.h"
@@ -58,6 +59,7 @@ struct PieceContent {
   // Decodes concatenated pairs of an index and an Operation, which must outlive the piece.
   [[nodiscard]] bool decode_operations(std::string_view bytes);
   bool has_writes() const { return std::ranges::any_of(operations, &Operation::is_write); }
+  bool is_within(const PartitionSet& partitions) const;
   // Fills `request_rows` from `request_id` and `operations`.
   void add_request_rows();
   void add_shadow_rows();
@@ -129,6 +131,9 @@ class Piece : public Waiter, public ListHook<Piece> {
   // The scheduler calls one of these two, and then destroys the piece.
   virtual void on_evaluated(Evaluation& evaluation) = 0;
   virtual void on_aborted(const PieceAbort& abort) = 0;
+  // Replaces on_aborted if the shard has given a partition of the piece away. `child` is its latest child.
+  // The origin's retry has a later topology.
+  virtual void on_misrouted(ShardId /*child*/) { on_aborted({Cause::kLockConflict}); }
   // The piece has a verdict, but must wait for its start time, an older piece or readers. It is evaluated
   // again later.
   virtual void on_postponed(const Evaluation& /*evaluation*/) {}

@@ -27,7 +27,9 @@ struct ClockRequest {
 struct LeaderClock {
   Position position;
   uint64_t clock = 0;
-  TIDELINE_FIELDS(position, clock)
+  // Ownership::get_last_child. The clock does not cover the stamps of children.
+  ShardId last_child = 0;
+  TIDELINE_FIELDS(position, clock, last_child)
 };
 
 // From a worker, for all its leaders.

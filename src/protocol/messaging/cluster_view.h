@@ -40,15 +40,18 @@ class ClusterView {
   }
   // Returns the node that is about to lead `shard`, or kNoNode.
   NodeId find_successor(ShardId shard, Time now) const {
-    return now < leaders_[shard].successor_expiry ? leaders_[shard].successor : kNoNode;
+    return now < get_leader(shard).successor_expiry ? get_leader(shard).successor : kNoNode;
   }
-  const Leader& get_leader(ShardId shard) const { return leaders_[shard]; }
+  // A shard that this worker has yet to learn of has no leader.
+  const Leader& get_leader(ShardId shard) const {
+    return shard < leaders_.size() ? leaders_[shard] : no_leader_;
+  }
   // Unlike is_available, this does not change during a handover.
   bool is_silent(ShardId shard, Time now) const {
-    return now - leaders_[shard].last_heard >= silence_timeout_;
+    return now - get_leader(shard).last_heard >= silence_timeout_;
   }
   bool has_leader(ShardId shard, Time now) const {
-    const NodeId node = leaders_[shard].node;
+    const NodeId node = get_leader(shard).node;
     return node != kNoNode && is_reachable(node) && !is_silent(shard, now);
   }
   // False as soon as a message for the leader is likely to be lost, and should wait instead.
@@ -77,6 +80,10 @@ class ClusterView {
     return get_hot_partition(partition_hash).exact_accesses_per_second;
   }
 
+  void set_shard_count(size_t shard_count) {
+    leaders_.resize(shard_count);
+    hot_partitions_.resize(shard_count);
+  }
   // The new nodes are disconnected until set_links has them.
   void set_node_count(size_t node_count);
   // Ignores the links to nodes beyond the node count.
@@ -88,7 +95,7 @@ class ClusterView {
   Duration get_round_trip(NodeId node) const {
     return node == kNoNode ? Duration(0) : links_[node].round_trip;
   }
-  Duration get_round_trip_to_leader(ShardId shard) const { return get_round_trip(leaders_[shard].node); }
+  Duration get_round_trip_to_leader(ShardId shard) const { return get_round_trip(get_leader(shard).node); }
   // Follows a decrease at once and an increase slowly, so that a temporarily slow link is recognizable.
   Duration get_normal_round_trip(NodeId node) const { return normal_round_trips_[node]; }
   Duration get_max_normal_round_trip() const { return max_normal_round_trip_; }
@@ -96,6 +103,7 @@ class ClusterView {
  private:
   Duration silence_timeout_;
   std::vector<Leader> leaders_;
+  Leader no_leader_;
   uint64_t highest_clock_ = 0;
   std::vector<std::vector<HotPartition>> hot_partitions_;
   absl::flat_hash_map<uint64_t, HotPartition> hot_partitions_by_hash_;

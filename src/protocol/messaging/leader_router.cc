@@ -23,9 +23,12 @@ void LeaderRouter::queue_message(Queue& queue, const Envelope& envelope, std::st
 }
 
 void LeaderRouter::release_messages() {
-  for (ShardId shard = 0; held_bytes_ > 0 && shard < queues_.size(); ++shard) {
-    release_queue(queues_[shard].for_leader, find_receiver(shard) != kNoNode);
-    release_queue(queues_[shard].for_other_leaders, cluster_view_.is_available(shard, now_));
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    auto& [shard, queues] = *entry;
+    release_queue(queues.for_leader, find_receiver(shard) != kNoNode);
+    release_queue(queues.for_other_leaders, cluster_view_.is_available(shard, now_));
+    entry = queues.for_leader.empty() && queues.for_other_leaders.empty() ? queues_.erase(entry)
+                                                                          : std::next(entry);
   }
 }
 

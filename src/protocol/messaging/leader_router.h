@@ -3,8 +3,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
-#include <vector>
 
 #include "protocol/messages/schema.h"
 #include "protocol/messaging/cluster_view.h"
@@ -16,15 +16,14 @@ namespace tideline {
 class LeaderRouter {
  public:
   // `now` is the worker's current time.
-  LeaderRouter(size_t shard_count, NodeId node, const ClusterView& cluster_view, Outbox& outbox,
-               const Time& now, const ProtocolOptions& options)
+  LeaderRouter(NodeId node, const ClusterView& cluster_view, Outbox& outbox, const Time& now,
+               const ProtocolOptions& options)
       : node_(node),
         cluster_view_(cluster_view),
         outbox_(outbox),
         now_(now),
         max_held_bytes_(options.memory_limits.held_message_bytes),
-        hold_timeout_(Timeouts(options).message_hold),
-        queues_(shard_count) {}
+        hold_timeout_(Timeouts(options).message_hold) {}
 
   template <typename Message>
   void send_to_leader(ShardId shard, const Message& message) {
@@ -75,8 +74,8 @@ class LeaderRouter {
   const Time& now_;
   const size_t max_held_bytes_;
   const Duration hold_timeout_;
-  // Indexed by the awaited shard.
-  std::vector<ShardQueues> queues_;
+  // By the awaited shard, which the topology may not have yet.
+  std::map<ShardId, ShardQueues> queues_;
   size_t held_bytes_ = 0;
 };
 

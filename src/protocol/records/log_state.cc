@@ -10,8 +10,9 @@ constexpr size_t kMaxPrefetchBytes = 8192;
 // An encoded state grows in parts of about this size, which are still cached when they are copied.
 constexpr size_t kStatePartBytes = size_t{60} << 10;
 constexpr RecordId kStatePrefetchDistance = 16;
-// In an encoded state, it precedes the RetentionRecord, if there is one. No open record has this id.
-constexpr uint8_t kRetentionMarker = 0;
+// In an encoded state, it precedes the RetentionRecord and then the Ownership, if they are present. No open
+// record has this id.
+constexpr uint8_t kSectionMarker = 0;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -84,6 +85,13 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
         break;
       case RecordKind::kRetention:
         if (!fields.read_all(retention_)) return false;
+        break;
+      case RecordKind::kSplit:
+        if (SplitRecord record; !fields.read_all(record) || !ownership_.apply_record(std::move(record)))
+          return false;
+        break;
+      case RecordKind::kSplitDone:
+        if (!ownership_.apply_record(SplitDoneRecord())) return false;
         break;
       case RecordKind::kDigest:
         start_digest();
@@ -243,7 +251,9 @@ absl::Cord LogState::encode_state() const {
     bytes.clear();
   };
   append_encoded(bytes, next_record_id_, clock_, epoch_decoder_.encode_state());
-  if (retention_.horizons.clock != 0) append_encoded(bytes, kRetentionMarker, retention_);
+  if (retention_.horizons.clock != 0 || !ownership_.is_default())
+    append_encoded(bytes, kSectionMarker, retention_);
+  if (!ownership_.is_default()) append_encoded(bytes, kSectionMarker, ownership_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
     if (const OpenRecord* later = open_records_.find_record(id + kStatePrefetchDistance))
       later->prefetch_bytes();
@@ -264,6 +274,15 @@ absl::Cord LogState::encode_state() const {
   return state;
 }
 
+LogState LogState::make_child_state() const {
+  const SplitRecord& split = *ownership_.find_pending_split();
+  LogState child;
+  if (!is_planted(PlantedBug::child_without_clock)) child.clock_ = split.clock;
+  if (!is_planted(PlantedBug::child_without_retention)) child.retention_ = retention_;
+  child.ownership_.inherited_partitions = split.partitions;
+  return child;
+}
+
 bool LogState::decode_state(std::string_view bytes) {
   Decoder decoder(bytes);
   open_records_ = {};
@@ -274,7 +293,10 @@ bool LogState::decode_state(std::string_view bytes) {
     return false;
   }
   retention_ = {};
-  if (decoder.has_marker(kRetentionMarker, false) && !decoder.read(retention_)) return false;
+  ownership_ = {};
+  if (decoder.has_marker(kSectionMarker, false) && !decoder.read(retention_)) return false;
+  if (decoder.has_marker(kSectionMarker, false) && !decoder.read(ownership_)) return false;
+  if (ownership_.is_last_split_pending && ownership_.splits.empty()) return false;
   for (RecordId previous_id = 0, id = 0; !decoder.is_empty(); previous_id = id) {
     std::string_view record;
     std::string_view prepare;

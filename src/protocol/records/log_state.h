@@ -12,6 +12,7 @@
 
 #include "ports/log.h"
 #include "protocol/records/epoch_decoder.h"
+#include "protocol/records/ownership.h"
 #include "protocol/records/record_bytes.h"
 #include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
@@ -65,11 +66,14 @@ class LogState {
   // The result shares the bytes of large records.
   absl::Cord encode_state() const;
   [[nodiscard]] bool decode_state(std::string_view bytes);
+  // Returns the first state of the child of the pending split.
+  LogState make_child_state() const;
 
   RecordId get_next_record_id() const { return next_record_id_; }
   // Returns the logged clock. No applied row has a higher one, and every later stamp of this shard does.
   uint64_t get_clock() const { return clock_; }
   const RetentionRecord& get_retention() const { return retention_; }
+  const Ownership& get_ownership() const { return ownership_; }
   // Returns the size of the records that this object has applied.
   uint64_t get_applied_bytes() const { return applied_bytes_; }
   size_t get_open_record_count() const { return open_records_.get_size(); }
@@ -118,6 +122,7 @@ class LogState {
   uint64_t clock_ = 0;
   uint64_t applied_bytes_ = 0;
   RetentionRecord retention_;
+  Ownership ownership_;
   RowExpander row_expander_;
   // Valid only during apply_epoch.
   TransactionObserver* observer_ = nullptr;

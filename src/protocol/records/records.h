@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "model/horizons.h"
+#include "model/partition_set.h"
 #include "model/retention_settings.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/records/attempt.h"
@@ -28,7 +29,9 @@ enum class RecordKind : uint8_t {
   kDigest,
   kResolvedWrites,
   kRetention,
-  kLast = kRetention
+  kSplit,
+  kSplitDone,
+  kLast = kSplitDone
 };
 
 // A participant has executed its piece and holds the locks of `effects`.
@@ -124,6 +127,27 @@ struct RetentionRecord {
   Horizons horizons;
 
   TIDELINE_FIELDS(settings, trusted_clock, awaited_erasure_clock, horizons)
+};
+
+// Gives `partitions` to the new shard `child`. No open or later record uses them.
+struct SplitRecord {
+  static constexpr RecordKind kKind = RecordKind::kSplit;
+  ShardId child = 0;
+  PartitionSet partitions;
+  // Their writes on this shard have lower clocks, and those on the child have higher ones.
+  uint64_t clock = 0;
+  // Those of the child's first checkpoint.
+  TermId term_id = 0;
+  Membership membership;
+
+  TIDELINE_FIELDS(child, partitions, clock, term_id, membership)
+};
+
+// The child of the last SplitRecord has a durable epoch, so this shard no longer keeps the child's rows.
+struct SplitDoneRecord {
+  static constexpr RecordKind kKind = RecordKind::kSplitDone;
+
+  void visit_fields(auto& /*visit*/) {}
 };
 
 }  // namespace tideline

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "protocol/planted_bug.h"
+#include "protocol/split/child_checkpoint.h"
 
 namespace tideline {
 namespace {
@@ -10,6 +11,8 @@ constexpr size_t kMaxBytesPerIteration = size_t{128} << 10;
 constexpr Duration kBatchPeriod = std::chrono::milliseconds(20);
 // Separates the periods of consecutive shards, so that their batches fall into different iterations.
 constexpr Duration kBatchPhaseStep = std::chrono::microseconds(7'639);
+// After a fork that has not created the child.
+constexpr Duration kForkRetryDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -77,6 +80,7 @@ void Applier::apply_epochs() {
     const Epoch& epoch = *log_.find_epoch(++applied_index_);
     bool has_digest_record = false;
     const uint64_t previous_clock = state_.get_clock();
+    const bool had_pending_split = state_.get_ownership().is_last_split_pending;
     TIDELINE_CHECK(state_.apply_epoch(
         epoch,
         [&](const RowKey& key, const Value& value, const RowVersion& version) {
@@ -85,10 +89,31 @@ void Applier::apply_epochs() {
         [&] { has_digest_record = true; }));
     if (const Horizons& horizons = state_.get_retention().horizons; horizons.clock > previous_clock)
       store_.set_horizons(horizons);
+    if (state_.get_ownership().is_last_split_pending != had_pending_split) apply_ownership();
     epoch_cache_.add_epoch(epoch, context_.clock.now);
     if (has_digest_record) start_digest();
   }
+  if (state_.get_ownership().is_last_split_pending) fork_child();
   if (applied_index_ > 0 && store_.is_checkpoint_due()) start_checkpoint();
+}
+
+void Applier::apply_ownership() {
+  const Ownership& ownership = state_.get_ownership();
+  next_fork_time_ = Time::min();
+  if (ownership.is_last_split_pending) return fork_child();
+  store_.set_owned_partitions(ownership.compute_partitions(), state_.get_clock());
+}
+
+// The child's rows and the horizons do not change while the split is pending, so every index gives the same
+// child.
+void Applier::fork_child() {
+  const SplitRecord& split = *state_.get_ownership().find_pending_split();
+  if (context_.clock.now < next_fork_time_ || !split.membership.has_copy(context_.node) ||
+      split.child >= context_.topology.shards.size() || !store_.needs_fork(split.child))
+    return;
+  next_fork_time_ = context_.clock.now + kForkRetryDelay;
+  start_checkpoint();
+  store_.fork_store(split.child, make_child_checkpoint(state_), split.partitions);
 }
 
 void Applier::start_checkpoint() {

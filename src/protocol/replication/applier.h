@@ -60,6 +60,10 @@ class Applier {
   void report_checkpoint_clock();
   void advance_durable_index();
   void start_checkpoint();
+  // Creates this node's replica of the child of the pending split, if it needs one.
+  void fork_child();
+  // Passes the SplitRecord or the SplitDoneRecord of the last applied epoch to the store.
+  void apply_ownership();
   // A digest covers whole epochs, so that its index identifies the rows.
   void start_digest();
 
@@ -72,6 +76,7 @@ class Applier {
   EpochIndex durable_index_;
   EpochIndex started_digest_index_ = 0;
   Time next_batch_time_;
+  Time next_fork_time_ = Time::min();
   std::optional<Time> store_stall_start_;
   AppliedEpochCache epoch_cache_;
 };

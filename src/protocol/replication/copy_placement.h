@@ -21,7 +21,7 @@ struct CopyChange {
 
 // What the leader knows about the learner and its log.
 struct MoveProgress {
-  // The membership is durable, and not joint.
+  // The membership is durable and not joint, and no split is pending.
   bool is_membership_stable = false;
   // It receives the epochs as they are sealed.
   bool has_learner_caught_up = false;

@@ -28,6 +28,10 @@ LogEnd Election::get_acknowledged_end() const {
 }
 
 bool Election::can_be_elected() const {
+  // The log of a child begins with the rows that it has inherited.
+  if (log_.get_last_index() == 0 && context_.topology.splits.find_split(shard_) != nullptr &&
+      !is_planted(PlantedBug::elect_empty_child))
+    return false;
   if (!log_.get_memberships().get_latest().has_copy(context_.node)) return false;
   return log_.get_end() >= get_acknowledged_end() || is_planted(PlantedBug::campaign_below_bound);
 }

@@ -66,7 +66,7 @@ std::optional<Voter> LeaderQuorum::find_voter(NodeId node) const {
 
 void LeaderQuorum::plan_move(MoveProgress progress) {
   planned_move_.reset();
-  progress.is_membership_stable = is_membership_durable() && !get_membership().is_joint();
+  progress.is_membership_stable &= is_membership_durable() && !get_membership().is_joint();
   std::optional<CopyChange> change = plan_copy_change(context_, replica_.shard, get_membership(), progress);
   if (!change) return;
   Membership next = get_membership();

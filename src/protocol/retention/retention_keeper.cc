@@ -29,7 +29,8 @@ void RetentionKeeper::on_heartbeat() {
   if (record_.settings == RetentionSettings()) return;
   if (now >= next_update_time_) {
     next_update_time_ = now + kUpdateInterval;
-    router_.send_to_leader(next_shard_, RetentionUpdate{record_.settings});
+    router_.send_to_leader((builder_.get_shard() + 1) % topology_.shards.size(),
+                           RetentionUpdate{record_.settings});
   }
   const std::optional<Duration> interval = get_advance_interval(record_.settings.policy);
   // These records bypass admission, so they would otherwise outrun a slow replication without limit.

@@ -12,11 +12,11 @@ namespace tideline {
 class RetentionKeeper {
  public:
   // `applied_state` is that of the replica, and `check` that of the leader's evaluator.
-  RetentionKeeper(const WorkerClock& clock, LeaderRouter& router, size_t shard_count, EpochBuilder& builder,
-                  const LogState& applied_state, ExpiryCheck& check)
+  RetentionKeeper(const WorkerClock& clock, LeaderRouter& router, const Topology& topology,
+                  EpochBuilder& builder, const LogState& applied_state, ExpiryCheck& check)
       : clock_(clock),
         router_(router),
-        next_shard_(static_cast<ShardId>((builder.get_shard() + 1) % shard_count)),
+        topology_(topology),
         builder_(builder),
         applied_state_(applied_state),
         check_(check),
@@ -41,7 +41,7 @@ class RetentionKeeper {
 
   const WorkerClock& clock_;
   LeaderRouter& router_;
-  const ShardId next_shard_;
+  const Topology& topology_;
   EpochBuilder& builder_;
   const LogState& applied_state_;
   ExpiryCheck& check_;

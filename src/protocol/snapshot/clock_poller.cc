@@ -19,8 +19,12 @@ bool ClockPoller::handle_reply(const ClockReply& reply) {
   Round& round = entry->second;
   for (const LeaderClock& answer : reply.leaders) {
     const ShardId shard = answer.position.shard;
-    if (shard >= round.answers.size()) return false;
-    if (shard >= round.durable_count && answer.position.term > round.answers[shard].position.term)
+    const size_t shard_count = std::max(shard, answer.last_child) + size_t{1};
+    if (shard_count > kMaxShardCount) return false;
+    if (shard_count > round.answers.size() && !is_planted(PlantedBug::fresh_without_children))
+      round.answers.resize(shard_count);
+    if (shard >= round.durable_count && shard < round.answers.size() &&
+        answer.position.term > round.answers[shard].position.term)
       round.answers[shard] = answer;
   }
   return true;

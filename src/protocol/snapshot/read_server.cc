@@ -2,6 +2,7 @@
 
 #include "protocol/planted_bug.h"
 #include "protocol/snapshot/idle_schedule.h"
+#include "protocol/snapshot/page_cursor.h"
 
 namespace tideline {
 namespace {
@@ -94,6 +95,8 @@ ReadServer::ReadServer(const CommitContext& context, MemoryPool& pool)
 ReadServer::~ReadServer() {
   for (const auto& [id, read] : reads_) pool_.remove_bytes(read->shard.shard, read->charged_bytes);
 }
+
+void ReadServer::set_shard_count(size_t shard_count) { shards_.resize(shard_count); }
 
 void ReadServer::add_replica(ShardId shard, const LogState& state, const AgeTracker& ages,
                              VersionedReader& reader, const bool& is_history_known) {
@@ -276,10 +279,21 @@ void ReadServer::choose_clock(Read& read) {
   read.request.clock = std::max(read.required_bound.clock, clock);
 }
 
+bool ReadServer::is_misrouted(const Read& read) {
+  const Ownership& ownership = read.shard.state.get_ownership();
+  if (ownership.splits.empty() || is_planted(PlantedBug::read_parent_after_split)) return false;
+  // The age of this replica says nothing about the writes of a child.
+  const uint64_t clock = read.is_local() ? UINT64_MAX : read.request.clock;
+  return std::ranges::any_of(read.evaluation.get_operations(), [&](const auto& entry) {
+    return ownership.is_given_away(entry.partition, entry.partition_hash, clock);
+  });
+}
+
 void ReadServer::advance_read(Read& read) {
   Shard& shard = read.shard;
   const Kind kind = read.request.kind;
   if (!std::exchange(read.has_started, true)) {
+    if (is_misrouted(read)) return refuse_read(read, Cause::kNoReplica);
     if (read.is_local()) choose_clock(read);
     if (kind == Kind::kProbe) return finish_read(read, {.outcome = Outcome::kSnapshot});
   }
@@ -324,12 +338,14 @@ void ReadServer::start_page(Read& read) {
     return refuse_read(read, awaits_entry ? Cause::kSnapshotMemory : Cause::kSnapshotExpired);
   }
   const PageQuery& page = read.page;
+  const PartitionSet partitions = read.shard.state.get_ownership().compute_partitions(clock);
   read.shard.reader.start_page(read.get_first_store_id(), read.request.clock,
                                {.content = get_page_content(page.kind),
                                 .cursor = page.cursor,
                                 .partition_prefix = page.partition_prefix,
                                 .item = page.has_item ? std::optional(page.item) : std::nullopt,
-                                .max_bytes = kPageBytes});
+                                .max_bytes = kPageBytes,
+                                .partitions = partitions.is_everything() ? nullptr : &partitions});
 }
 
 void ReadServer::finish_store_read(const VersionedResult& result) {
@@ -343,7 +359,10 @@ void ReadServer::finish_store_read(const VersionedResult& result) {
 void ReadServer::finish_page(Read& read, const VersionedResult& result) {
   if (result.is_too_old) return refuse_read(read, Cause::kSnapshotExpired);
   const Page& page = result.page;
-  PageAnswer answer{.next_cursor = page.next_cursor,
+  const std::string cursor =
+      make_page_cursor(context_.topology.splits, read.shard.shard, read.shard.state.get_ownership(),
+                       read.request.clock, page.next_cursor);
+  PageAnswer answer{.next_cursor = cursor,
                     .entries = page.entries,
                     .integer_count = page.integer_count,
                     .bytes_count = page.non_integer_count};

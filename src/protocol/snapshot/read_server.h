@@ -28,6 +28,7 @@ class ReadServer {
   ReadServer(const CommitContext& context, MemoryPool& pool);
   ~ReadServer();
 
+  void set_shard_count(size_t shard_count);
   // `state`, `ages` and `reader` must exist until remove_replica.
   void add_replica(ShardId shard, const LogState& state, const AgeTracker& ages, VersionedReader& reader,
                    const bool& is_history_known);
@@ -72,6 +73,8 @@ class ReadServer {
   bool is_resolved(Read& read);
   void queue_read(Read& read);
   void choose_clock(Read& read);
+  // True if a split has made a child the source of a partition of `read`.
+  static bool is_misrouted(const Read& read);
   void advance_read(Read& read);
   void continue_evaluation(Read& read);
   // True if the pool has capacity apart from what `read` itself holds.

@@ -5,6 +5,7 @@
 #include "protocol/planted_bug.h"
 #include "protocol/replication/copies.h"
 #include "protocol/snapshot/copy_selector.h"
+#include "protocol/snapshot/page_cursor.h"
 #include "protocol/snapshot/read_server.h"
 
 namespace tideline {
@@ -36,6 +37,9 @@ struct SnapshotGateway::Part {
   // It has been asked for again, with no other part of the send running.
   bool is_alone = false;
   bool has_unreachable_copy = false;
+  // If its shard is a child without a first leader, its copies may refuse or ignore the read. Until this
+  // time, they are then asked again.
+  Time child_deadline = Time::min();
   Cause cause = Cause::kNoReplica;
   Time last_request_time;
   Time failover_time;
@@ -69,8 +73,7 @@ SnapshotGateway::SnapshotGateway(const CommitContext& context, WorkerHost& host,
       pins_(pins),
       worker_index_(worker_index),
       next_id_(random_bits >> 9),
-      poller_(context, worker_index, next_id_),
-      part_numbers_(context.topology.shards.size()) {}
+      poller_(context, worker_index, next_id_) {}
 
 SnapshotGateway::~SnapshotGateway() = default;
 
@@ -92,9 +95,13 @@ void SnapshotGateway::add_part(Send& send, ShardId shard) const {
   send.parts.push_back(
       {shard,
        {list_copies(context_.topology, context_.cluster_view, shard), context_.cluster_view, context_.node}});
+  if (shard >= context_.topology.get_bucket_count() &&
+      context_.cluster_view.get_leader(shard).status.term == 0)
+    send.parts.back().child_deadline = context_.clock.now + kResolutionTimeout;
 }
 
 void SnapshotGateway::split_operations(Send& send) {
+  part_numbers_.resize(context_.topology.shards.size());
   uint16_t index = 0;
   for (const Operation& operation : transaction_.operations) {
     const ShardId shard = context_.topology.find_shard(operation.partition);
@@ -128,10 +135,13 @@ void SnapshotGateway::start_pinned_read(Send& send, const ReadOptions& options) 
   send.clock = options.clock;
   broadcast_lease(options.clock);
   if (!options.has_page()) return finish_send(send, send.verdict);
-  if (options.page.shard >= context_.topology.shards.size()) return abort_send(send, Cause::kNoReplica);
+  PageQuery page = options.page;
+  if (page.shard >= context_.topology.get_bucket_count() ||
+      !resolve_page_cursor(context_.topology.splits, page))
+    return abort_send(send, Cause::kNoReplica);
   send.kind = Kind::kPage;
-  add_part(send, options.page.shard);
-  send.parts.back().body = encode(options.page);
+  add_part(send, page.shard);
+  send.parts.back().body = encode(page);
   ask_all_shards(send);
 }
 
@@ -182,7 +192,8 @@ bool SnapshotGateway::ask_next_copy(Send& send, Part& part) {
     return true;
   }
   part.failover_time = Time::max();
-  return part.copies.count_pending_copies() > 0 || give_up_part(send, part);
+  return part.copies.count_pending_copies() > 0 || context_.clock.now < part.child_deadline ||
+         give_up_part(send, part);
 }
 
 bool SnapshotGateway::give_up_part(Send& send, Part& part) {
@@ -286,6 +297,11 @@ void SnapshotGateway::fail_over_late_parts(Send& send) {
   const Time now = context_.clock.now;
   for (Part& part : send.parts) {
     if (part.is_finished || part.is_postponed) continue;
+    if (part.failover_time == Time::max() && now < part.child_deadline) {
+      part.copies.restart_selection(kNoNode);
+      if (!ask_next_copy(send, part)) return;
+      continue;
+    }
     const Duration timeout = send.kind == Kind::kPage ? context_.options.send_timeout : kReplyTimeout;
     if (part.last_request_time + timeout <= now)
       return abort_send(send, part.cause == Cause::kSnapshotExpired ? Cause::kNoReplica : part.cause);

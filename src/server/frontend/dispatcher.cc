@@ -23,6 +23,8 @@ constexpr size_t kSmallResultBytes = size_t{4} << 10;
 constexpr size_t kMaxUndroppedResultBytes = 256;
 // A search for abandoned reads visits every pending send, here and in the workers.
 constexpr Duration kMinCancellationInterval = std::chrono::milliseconds(50);
+// Until then, a send to the child of a new split takes a detour through the parent.
+constexpr Duration kTopologyRefreshInterval = std::chrono::milliseconds(20);
 
 bool has_result(const Operation& operation) {
   return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan ||
@@ -52,6 +54,7 @@ InFlightLimit get_frontend_share(const NodeRuntime& runtime, InFlightLimit node_
 
 Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics)
     : runtime_(runtime),
+      topology_(runtime.get_current_topology()),
       limits_(runtime.get_options().limits),
       frontend_index_(frontend_index),
       statistics_(statistics),
@@ -72,8 +75,8 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   if (const absl::Status status = sink.authorize_transaction(transaction); !status.ok())
     return answer_invalid(parser_.get_tag(), status, sink);
   const ShardId origin = transaction.read_options.is_snapshot()
-                             ? find_first_shard(runtime_.get_topology(), transaction)
-                             : runtime_.get_topology().find_shard(find_start_partition(transaction));
+                             ? find_first_shard(*topology_, transaction)
+                             : topology_->find_shard(find_start_partition(transaction));
   const bool has_results =
       std::ranges::any_of(transaction.operations, has_result) || transaction.read_options.has_page();
   const size_t small_request_bytes = bytes.size() > kMaxSmallRequestBytes ? 0 : bytes.size();
@@ -82,8 +85,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   ReadPacer* const pacer = has_results ? sink.get_read_pacer() : nullptr;
   ReadGroupId read_group = 0;
   if (pacer != nullptr) {
-    read_group =
-        static_cast<ReadGroupId>(absl::HashOf(find_shards(runtime_.get_topology(), transaction, origin)));
+    read_group = static_cast<ReadGroupId>(absl::HashOf(find_shards(*topology_, transaction, origin)));
     const ReadPacer::Decision decision = pacer->decide_read(read_group);
     if (decision == ReadPacer::Decision::kDefer && sink.defer_read(read_group, bytes)) return;
     if (cause == Cause::kNone && decision != ReadPacer::Decision::kStart) cause = Cause::kRequestMemory;
@@ -91,7 +93,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
   if (cause == Cause::kNone && has_results && sink.exceeds_buffer_share()) cause = Cause::kResultMemory;
   ShardList reserve_shards;
   if (cause == Cause::kNone && window_.is_full()) {
-    reserve_shards = find_shards(runtime_.get_topology(), transaction, origin);
+    reserve_shards = find_shards(*topology_, transaction, origin);
     if (!reserve_.has_capacity(reserve_shards, reserve_bytes)) cause = Cause::kRequestMemory;
   }
   const Duration resend_timeout = parser_.get_resend_timeout();
@@ -231,6 +233,10 @@ void Dispatcher::submit_batch(size_t worker_index) {
 }
 
 bool Dispatcher::deliver_answers(Time now) {
+  if (now >= next_topology_refresh_) {
+    next_topology_refresh_ = now + kTopologyRefreshInterval;
+    topology_ = runtime_.get_current_topology();
+  }
   // Read before the queue, so that no answer can follow an unknown outcome.
   const bool have_workers_stopped = runtime_.get_state() == NodeState::kStopped;
   runtime_.get_answer_queue(frontend_index_).pop_all(answer_batches_);

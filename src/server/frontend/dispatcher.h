@@ -126,6 +126,8 @@ class Dispatcher {
   void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink, AnswerForm form = {});
 
   NodeRuntime& runtime_;
+  std::shared_ptr<const Topology> topology_;
+  Time next_topology_refresh_;
   const ServerLimits& limits_;
   const uint16_t frontend_index_;
   FrontendStatistics& statistics_;

@@ -164,6 +164,7 @@ PageRead::PageRead(std::shared_ptr<PinnedRows> pinned_rows, const PageRequest& b
   request.cursor = cursor;
   request.partition_prefix = partition_prefix;
   if (request.item) request.item = item;
+  if (request.partitions != nullptr) request.partitions = &(partitions = *request.partitions);
 }
 
 }  // namespace tideline

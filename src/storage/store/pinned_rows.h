@@ -84,6 +84,7 @@ struct PageRead {
   std::string cursor;
   std::string partition_prefix;
   std::string item;
+  PartitionSet partitions;
   Page page;
 
   PageRead(std::shared_ptr<PinnedRows> pinned_rows, const PageRequest& borrowed_request);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "sim/cluster/cluster_spec.h"
@@ -15,6 +16,8 @@ namespace tideline::sim {
 
 // Optional callbacks. They run inside a worker, so they must schedule any fault that they inject.
 struct ClusterObservers {
+  // A client's transaction, before it reaches its node.
+  std::function<void(const Transaction& transaction)> on_submit;
   std::function<void(NodeId node, ShardId shard, std::string_view event)> on_replica_event;
   // See WorkerHost::stop_node.
   std::function<void(NodeId node, std::string_view reason)> on_exit;
@@ -33,6 +36,8 @@ struct ClusterContext {
   SendTracker& sends;
   ClusterObservers observers;
   bool are_clocks_paused = false;
+  // These nodes adopt no later topology.
+  std::set<NodeId> topology_blocked_nodes;
   // The last version of SimulatedCluster::publish_topology.
   std::optional<Topology> published_topology;
 };

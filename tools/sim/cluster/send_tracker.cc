@@ -55,9 +55,13 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   const bool needs_token = answer.is_final && outcome != Outcome::kAborted && outcome != Outcome::kUnknown;
   require_condition((answer.clock != 0) == needs_token, "send {} has the token {}", send->id, answer.clock);
   if (needs_token && !send->durable_epoch_counts.empty()) {
-    require_condition(
-        std::ranges::equal(send->durable_epoch_counts, monitor_.count_durable_epochs(), std::less()),
-        "fresh send {} was answered before every leader had proved its leadership", send->id);
+    const std::vector<size_t> counts = monitor_.count_durable_epochs();
+    for (ShardId shard = 0; shard < send->durable_epoch_counts.size(); ++shard) {
+      const size_t earlier_count = send->durable_epoch_counts[shard];
+      const bool is_new_child = earlier_count == 0 && shard >= monitor_.get_topology().get_bucket_count();
+      require_condition(is_new_child || earlier_count < counts[shard],
+                        "fresh send {} was answered before every leader had proved its leadership", send->id);
+    }
   }
 
   ReceivedAnswer received{answer, environment_.get_time() - send->submission_time,

@@ -43,6 +43,7 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
       !transaction.operations.empty() && is_system_partition(transaction.operations[0].partition);
   const absl::Status status = is_system ? absl::OkStatus() : validate_transaction(transaction);
   require_condition(status.ok(), "the client submitted an invalid transaction: {}", status.ToString());
+  if (context_.observers.on_submit && !is_system) context_.observers.on_submit(transaction);
   SendHandle send = sends_.start_send(gateway, transaction, std::move(on_update));
   SimulatedNode& node = get_node(gateway);
   if (!node.is_accepting_sends()) {
@@ -53,9 +54,10 @@ SendHandle SimulatedCluster::submit_transaction(NodeId gateway, const Transactio
   if (get_request_time(transaction.request_id, transaction.request_time) == 0)
     timed_transaction.request_time = default_request_time_;
   const ClientTag tag{.request = send->id, .is_provisional_declined = is_provisional_declined};
-  node.get_process()->post_input(worker_shard.value_or(send->origin),
-                                 [send, tag, client, bytes = encode(timed_transaction)](Worker& worker) {
-                                   worker.submit_transaction(tag, client, send->origin, bytes);
+  const ShardId origin = find_first_shard(node.get_process()->get_topology(), transaction);
+  node.get_process()->post_input(worker_shard.value_or(origin),
+                                 [origin, tag, client, bytes = encode(timed_transaction)](Worker& worker) {
+                                   worker.submit_transaction(tag, client, origin, bytes);
                                  });
   return send;
 }
@@ -103,12 +105,17 @@ void SimulatedCluster::publish_topology(Topology topology) {
     context_.environment.print_trace("topology version {} places shard {} on [{}]", topology.version, shard,
                                      fmt::join(topology.shards[shard].replicas, " "));
   }
+  for (const ShardSplit& split : topology.splits.list_splits().subspan(previous.splits.get_count())) {
+    context_.environment.print_trace("topology version {} splits shard {} off shard {}", topology.version,
+                                     split.child, split.parent);
+  }
   const size_t previous_node_count = previous.nodes.size();
   if (!spec_.first_topology) spec_.first_topology = spec_.topology;
   std::vector<Topology::Node> all_nodes = std::move(spec_.topology.nodes);
   std::ranges::copy(topology.nodes, all_nodes.begin());
   spec_.topology = topology;
   spec_.topology.nodes = std::move(all_nodes);
+  monitor_.update_shard_count();
   const bool is_first_change = !std::exchange(context_.published_topology, topology);
   for (size_t node = previous_node_count; node < topology.nodes.size(); ++node) {
     nodes_[node].replace_disk({});
@@ -136,6 +143,7 @@ void SimulatedCluster::spread_topology() {
 void SimulatedCluster::heal_faults() {
   context_.environment.print_trace("all faults end");
   network_.remove_all_faults();
+  context_.topology_blocked_nodes.clear();
   for (SimulatedNode& node : nodes_) {
     if (node.has_workers() && !node.is_accepting_sends()) node.crash_process();
     node.set_paused(false);

@@ -65,6 +65,11 @@ class SimulatedCluster {
   void publish_topology(Topology topology);
   // Publishes a topology with other desired copies.
   void set_replicas(ShardId shard, const ReplicaNodes& replicas);
+  // While it is blocked, `node` keeps its present topology.
+  void set_topology_blocked(NodeId node, bool is_blocked) {
+    is_blocked ? void(context_.topology_blocked_nodes.insert(node))
+               : void(context_.topology_blocked_nodes.erase(node));
+  }
 
   // Ends every fault and starts every node that is down. Wall clocks keep their offsets.
   void heal_faults();

@@ -34,7 +34,8 @@ SimulatedProcess::~SimulatedProcess() {
 
 void SimulatedProcess::adopt_topology(const Topology& topology) {
   storage_.schedule_write(cluster_.spec.disk.max_sync_time, [this, topology] {
-    if (topology.version <= topology_.version) return;
+    if (topology.version <= topology_.version || cluster_.topology_blocked_nodes.contains(storage_.node))
+      return;
     require_condition(topology.is_successor_of(topology_),
                       "node {}: topology version {} contradicts version {}", storage_.node, topology.version,
                       topology_.version);

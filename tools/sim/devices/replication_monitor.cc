@@ -74,12 +74,18 @@ void ReplicationMonitor::record_rows(NodeId node, ShardId shard, EpochIndex inde
 }
 
 bool ReplicationMonitor::is_request_durable(ShardId shard, std::string_view request_id) const {
-  const auto& epochs = shards_[shard].synced_epochs;
   const std::string encoded_id = encode(request_id);
-  return std::any_of(epochs.rbegin(), epochs.rend(), [&](const auto& entry) {
+  const auto has_request = [&](const auto& entry) {
     return is_majority(entry.second.replica_mask) &&
            entry.second.records.find(encoded_id) != std::string::npos;
-  });
+  };
+  for (ShardId other = 0; other < shards_.size(); ++other) {
+    const auto& epochs = shards_[other].synced_epochs;
+    if (topology_.splits.find_bucket(other) == topology_.splits.find_bucket(shard) &&
+        std::any_of(epochs.rbegin(), epochs.rend(), has_request))
+      return true;
+  }
+  return false;
 }
 
 void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {

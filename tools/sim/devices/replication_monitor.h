@@ -22,13 +22,18 @@ class ReplicationMonitor {
       : topology_(topology), shards_(topology.shards.size()) {}
 
   const Topology& get_topology() const { return topology_; }
+  // The topology has new children.
+  void update_shard_count() { shards_.resize(topology_.shards.size()); }
 
   // One (index, term) has one payload, a term has one leader, and an incarnation votes for one candidate per
   // term.
   void record_synced_epoch(NodeId node, ShardId shard, const Epoch& epoch);
   void record_synced_vote(const Voter& voter, ShardId shard, const VoteState& vote_state);
   // The whole cluster is restored from backups that were taken when `earlier` was copied.
-  void restore_state(const ReplicationMonitor& earlier) { shards_ = earlier.shards_; }
+  void restore_state(const ReplicationMonitor& earlier) {
+    shards_ = earlier.shards_;
+    update_shard_count();
+  }
   // The disk of `node` is of another history, so its applied epochs and rows are not compared. kNoNode ends
   // that.
   void set_foreign_node(NodeId node) { foreign_node_ = node; }
@@ -38,7 +43,8 @@ class ReplicationMonitor {
   void record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest);
   // A scenario has written a row directly to the stores of all replicas of `shard`, at one index.
   void forget_rows(ShardId shard) { shards_[shard].row_digests.clear(); }
-  // True if a majority of the shard's replicas has synced an epoch that contains `request_id`.
+  // True if a majority of the replicas of a shard in the bucket of `shard` has synced an epoch that contains
+  // `request_id`.
   bool is_request_durable(ShardId shard, std::string_view request_id) const;
   void check_confirmed_request(ShardId origin, std::string_view request_id) const;
   // Calls `visit` with the decoded records of each synced epoch, by shard and index.

@@ -196,8 +196,12 @@ void SimulatedStore::check_contract(bool condition, std::string_view description
 
 void SimulatedStore::check_key(const RowKey& key) const {
   check_contract(key.partition_hash == hash_bytes(key.partition), "partition_hash does not match partition");
-  check_contract(context_.monitor.get_topology().find_shard(key.partition, key.partition_hash) == shard_,
-                 "the partition belongs to another shard");
+  const Topology& topology = context_.monitor.get_topology();
+  ShardId owner = topology.find_shard(key.partition, key.partition_hash);
+  // The topology has a split before the parent's log does.
+  while (owner != shard_ && topology.splits.find_split(owner) != nullptr)
+    owner = topology.splits.find_split(owner)->parent;
+  check_contract(owner == shard_, "the partition belongs to another shard");
 }
 
 void SimulatedStore::invalidate_cached_value() {

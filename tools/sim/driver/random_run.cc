@@ -7,6 +7,7 @@
 #include "sim/driver/placement_driver.h"
 #include "sim/driver/random_spec.h"
 #include "sim/driver/retention_driver.h"
+#include "sim/driver/split_driver.h"
 #include "sim/driver/workload_driver.h"
 
 namespace tideline::sim {
@@ -18,6 +19,8 @@ constexpr uint64_t kRollbackRunInterval = 7;
 constexpr uint64_t kLastingFaultRunInterval = 2 * kRollbackRunInterval;
 // Coprime with those, so that data expires under every kind of fault.
 constexpr uint64_t kRetentionRunInterval = 5;
+// Coprime with all of those.
+constexpr uint64_t kSplitRunInterval = 3;
 constexpr double kRetryRunProbability = 0.05;
 constexpr double kMoveRunProbability = 0.25;
 // The default of StorageOptions::snapshot_timeout.
@@ -96,13 +99,16 @@ RunStatistics run_random_simulation(Environment& environment) {
   driver.on_confirmation = [&](const Send& send) { injector.observe_confirmation(send); };
   std::optional<PlacementDriver> placement_driver;
   if (is_move_run) placement_driver.emplace(cluster);
+  std::optional<SplitDriver> split_driver;
+  if (workload_options.seed % kSplitRunInterval == 0) split_driver.emplace(cluster);
 
   if (!is_retry_run && workload_options.seed % kLastingFaultRunInterval == 1) {
-    run_with_lasting_faults(cluster, /*checks_progress=*/!is_move_run);
+    run_with_lasting_faults(cluster, /*checks_progress=*/!is_move_run && !split_driver);
   } else {
     injector.run_with_faults(random.draw_duration(3s, 9s));
   }
   placement_driver.reset();
+  split_driver.reset();
   if (retention_driver) retention_driver->stop_requests();
   const checker::CheckStatistics history = driver.finish_and_check();
   const uint64_t expired_count = retention_driver ? retention_driver->finish_and_check() : 0;
