@@ -6,7 +6,7 @@ PREFIX ?= /usr/local
 comma := ,
 
 # Suites are CTest labels. The deterministic ones read no real clock, so they may saturate the machine.
-DETERMINISTIC_SUITES = admission checker config fuzz import protocol scenarios sim storage_sim
+DETERMINISTIC_SUITES = admission checker config controller fuzz import protocol scenarios sim storage_sim
 ASAN_SUITES = checker config fuzz net scenarios storage storage_sim
 TSAN_SUITES = admin client emulator net server storage
 ASAN_SEED_COUNT = 200

@@ -1,5 +1,6 @@
 #include "admin/admin_client.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <grpcpp/grpcpp.h>
 
@@ -9,9 +10,11 @@
 #include <thread>
 
 #include "admin/admin_credentials.h"
+#include "admin/move_status.h"
 #include "admin/topology_client.h"
 #include "config/units.h"
 #include "rpc/metadata_keys.h"
+#include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
 namespace {
@@ -19,17 +22,15 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kMovePollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kResendInterval = std::chrono::seconds(1);
 // Several times what an epoch needs to reach every store, at the longest round trip between two regions.
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
 
-// Throws if `result` is a failure that a repeated request would meet again.
 void check_not_refused(const grpc::Status& result, const NodeReport& node) {
-  if (result.ok() || result.error_code() == grpc::UNAVAILABLE ||
-      result.error_code() == grpc::DEADLINE_EXCEEDED)
-    return;
+  if (!is_refusal(result)) return;
   throw std::runtime_error(fmt::format("node {} refused the request: {}", node.name, result.error_message()));
 }
 
@@ -103,6 +104,11 @@ void set_memberships(const Topology& topology, std::vector<NodeReport>& reports)
   for (NodeReport& report : reports) {
     const NodeId node = topology.find_node(report.name);
     report.membership = node == kNoNode ? std::nullopt : std::optional(topology.nodes[node].membership);
+    if (node == kNoNode) continue;
+    report.is_draining = topology.nodes[node].is_draining;
+    report.is_drained = topology.nodes[node].is_drained;
+    report.may_hold_copies = std::ranges::any_of(
+        topology.shards, [&](const Topology::Shard& shard) { return shard.may_hold_copy(node); });
   }
   std::erase_if(reports,
                 [](const NodeReport& report) { return report.membership == NodeMembership::kRemoved; });
@@ -332,7 +338,12 @@ ClusterStatus AdminClient::collect_status(Duration timeout) const {
 
 ClusterStatus AdminClient::assess_health() const {
   ClusterStatus first_status = collect_status();
-  if (!first_status.list_problems().empty()) return first_status;
+  // The nodes answer at different times, so a sample can fall between two steps of a move.
+  for (const auto end_time = Clock::now() + kCatchUpTimeout; !first_status.list_problems().empty();) {
+    if (!first_status.has_moving_shard() || Clock::now() >= end_time) return first_status;
+    std::this_thread::sleep_for(kPollInterval);
+    first_status = collect_status();
+  }
   const auto deadline = Clock::now() + kCatchUpTimeout;
   ClusterStatus status = first_status;
   status.require_epochs_of(first_status);
@@ -363,6 +374,33 @@ ClusterStatus AdminClient::wait_until_healthy(Duration timeout, LeaderRequiremen
                                      shard.uninformed_node_count, shard.shard));
       }
     }
+    return causes;
+  });
+  return status;
+}
+
+void AdminClient::fetch_moves(ClusterStatus& status) const {
+  if (status.shards.empty()) return;
+  const auto leader = std::ranges::find(status.nodes, status.shards[0].leader, &NodeReport::name);
+  if (leader == status.nodes.end()) return;
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
+  const auto stub = v1::TopologyAdmin::NewStub(create_admin_channel(leader->address, credentials_));
+  if (!stub->GetMoves(&context, {}, &status.moves).ok()) status.moves.Clear();
+}
+
+ClusterStatus AdminClient::wait_until_settled(Duration timeout, const std::function<void()>& on_poll) const {
+  ClusterStatus status;
+  poll_until_done(timeout, "a healthy cluster without moves", [&] {
+    on_poll();
+    status = assess_health();
+    fetch_moves(status);
+    std::vector<std::string> causes = status.list_problems();
+    if (is_settled(status)) return causes;
+    std::this_thread::sleep_for(kMovePollInterval);
+    const std::string summary(absl::StripTrailingAsciiWhitespace(format_move_summary(status)));
+    causes.push_back(summary.empty() ? "the controller, beside the leader of shard 0, has not answered"
+                                     : summary);
     return causes;
   });
   return status;

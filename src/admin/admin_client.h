@@ -55,6 +55,12 @@ class AdminClient {
       Duration timeout, LeaderRequirement requirement = LeaderRequirement::kPreferredNode,
       const std::function<void()>& on_poll = [] {}) const;
 
+  // Sets status.moves, if the leader of shard 0 is among the nodes of `status` and answers.
+  void fetch_moves(ClusterStatus& status) const;
+  // Like wait_until_healthy, and also until no move is in progress or queued.
+  ClusterStatus wait_until_settled(
+      Duration timeout, const std::function<void()>& on_poll = [] {}) const;
+
   // Returns once the replica of `shard` on the node `node_name` leads, and that node confirms the move.
   void move_leader(ShardId shard, const std::string& node_name, Duration timeout) const;
 

@@ -42,6 +42,11 @@ std::shared_ptr<grpc::ChannelCredentials> make_node_credentials(const std::files
   return load_credentials(get_tls_files(tls_directory, {CertificateRole::kNode, node_name}));
 }
 
+bool is_refusal(const grpc::Status& status) {
+  return !status.ok() && status.error_code() != grpc::UNAVAILABLE &&
+         status.error_code() != grpc::DEADLINE_EXCEEDED && status.error_code() != grpc::CANCELLED;
+}
+
 std::shared_ptr<grpc::Channel> create_admin_channel(
     const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
   grpc::ChannelArguments arguments;

@@ -20,7 +20,10 @@ constexpr std::chrono::days kCertificateWarningPeriod{30};
 
 void merge_node_status(const NodeReport& node, std::vector<ShardReport>& shards) {
   for (const v1::ReplicaStatus& replica : node.status->replicas()) {
-    if (replica.shard() < shards.size()) shards[replica.shard()].replicas.push_back({node.name, replica});
+    if (replica.shard() >= shards.size()) continue;
+    ShardReport& shard = shards[replica.shard()];
+    const bool is_learner = replica.is_learner() && replica.role() != v1::ReplicaStatus::LEADER;
+    (is_learner ? shard.learners : shard.replicas).push_back({node.name, replica});
   }
   for (const v1::ShardView& view : node.status->shards()) {
     if (view.shard() >= shards.size()) continue;
@@ -54,7 +57,11 @@ std::string describe_node_problem(const NodeReport& node) {
   if (node.has_unresponsive_worker)
     return fmt::format("has a worker thread that does not respond: {}", node.error);
   if (node.is_inactive()) return {};
-  if (!node.status) return fmt::format("is unreachable at {}: {}", node.address, node.error);
+  if (!node.status) {
+    return fmt::format(
+        "is unreachable at {}: {}{}", node.address, node.error,
+        node.may_hold_copies ? "" : "; it has no copies, so start it or run `tideline remove-node`");
+  }
   if (node.status->state() == v1::NodeStatus::STOPPING) return "is stopping";
   if (node.status->state() != v1::NodeStatus::SERVING) return "is starting";
   std::vector<std::string> peers;
@@ -110,6 +117,7 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
                            std::vector<std::string>& problems) {
   std::map<std::string, std::vector<uint32_t>> shards_by_problem;
   for (const v1::ReplicaStatus& replica : node.status->replicas()) {
+    if (replica.is_learner()) continue;
     if (replica.impairment() != v1::ReplicaStatus::NO_IMPAIRMENT) {
       const std::string cause = absl::StrReplaceAll(get_impairment_name(replica), {{"_", " "}});
       shards_by_problem[fmt::format("is impaired ({}) on", cause)].push_back(replica.shard());
@@ -163,6 +171,10 @@ bool ClusterStatus::has_replica_behind() const {
   });
 }
 
+bool ClusterStatus::has_moving_shard() const {
+  return topology && std::ranges::any_of(topology->shards, &Topology::Shard::is_moving);
+}
+
 bool ClusterStatus::has_answer() const {
   return std::ranges::any_of(nodes, [](const NodeReport& node) { return node.status.has_value(); });
 }
@@ -188,6 +200,10 @@ std::vector<std::string> ClusterStatus::list_problems() const {
     }
     if (node.status->certificate_remaining_seconds() < 0)
       problems.push_back(fmt::format("node {} has an expired certificate or authority", node.name));
+    if (const uint64_t count = node.status->unreleased_shard_count(); count > 0) {
+      problems.push_back(
+          fmt::format("node {} has yet to learn from {} shards that they do not need it", node.name, count));
+    }
     list_replica_problems(node, shards, problems);
   }
   if (!has_answer()) return problems;
@@ -204,8 +220,12 @@ std::vector<std::string> ClusterStatus::list_problems() const {
 }
 
 std::vector<std::string> ClusterStatus::list_warnings() const {
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings(moves.delays().begin(), moves.delays().end());
   for (const NodeReport& node : nodes) {
+    if (node.is_drained && node.membership == NodeMembership::kActive) {
+      warnings.push_back(fmt::format(
+          "node {} is drained; run `tideline remove-node`, or `tideline drain-node --cancel`", node.name));
+    }
     if (node.is_inactive()) warnings.push_back(describe_inactive_node(node));
     if (node.status && node.status->is_disk_space_low())
       warnings.push_back(

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "model/topology.h"
 #include "tideline/v1/tideline.pb.h"
+#include "tideline/v1/topology.pb.h"
 
 namespace tideline {
 
@@ -25,6 +26,10 @@ struct NodeReport {
   std::optional<NodeMembership> membership = NodeMembership::kActive;
   // The version that the node has saved, or 0.
   uint64_t topology_version = 0;
+  bool is_draining = false;
+  bool is_drained = false;
+  // False if the topology is known, and gives the node no copy.
+  bool may_hold_copies = true;
 
   // True for a node that does not answer, and is not expected to.
   bool is_inactive() const {
@@ -51,6 +56,8 @@ struct ShardReport {
   EpochIndex required_index = 0;
   // The replicas on the nodes that answered.
   std::vector<ReplicaReport> replicas;
+  // Those that a move is adding or removing, which are not among `replicas`.
+  std::vector<ReplicaReport> learners;
   // The sends and writes on all nodes that wait for this shard, and their longest wait without progress.
   uint64_t waiter_count = 0;
   Duration stalled_for{0};
@@ -71,16 +78,20 @@ struct ClusterStatus {
   std::vector<ShardReport> shards;
   // The latest that a node has reported.
   std::optional<Topology> topology;
+  // Only AdminClient::fetch_moves sets it.
+  v1::MovesResponse moves;
 
   // Makes each replica count as behind unless it has applied all epochs of its shard in `earlier_status`.
   void require_epochs_of(const ClusterStatus& earlier_status);
   bool has_replica_behind() const;
+  bool has_moving_shard() const;
   // False if no node answered, so that nothing is known about the shards.
   bool has_answer() const;
   // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
   // is impaired, being rebuilt, behind or missing. Empty if the cluster is healthy.
   std::vector<std::string> list_problems() const;
-  // Describes certificates that expire soon, full disks, and unfinished additions and removals of nodes.
+  // Describes certificates that expire soon, full disks, delayed repairs, and unfinished additions and
+  // removals of nodes.
   std::vector<std::string> list_warnings() const;
 };
 

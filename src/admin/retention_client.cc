@@ -36,10 +36,7 @@ grpc::Status call_method(const std::string& node_name, const std::shared_ptr<grp
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   grpc::Status status = (Stub(channel).*method)(&context, request, &response);
-  // A node that stops cancels its calls.
-  if (status.ok() || status.error_code() == grpc::UNAVAILABLE || status.error_code() == grpc::CANCELLED ||
-      status.error_code() == grpc::DEADLINE_EXCEEDED)
-    return status;
+  if (!is_refusal(status)) return status;
   throw std::runtime_error(fmt::format(
       "{} refused the request: {}", node_name,
       status.error_code() == grpc::UNIMPLEMENTED ? "its release has no retention" : status.error_message()));

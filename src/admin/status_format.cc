@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/move_status.h"
 #include "admin/node_versions.h"
 #include "model/topology_change.h"
 
@@ -26,6 +27,8 @@ std::string get_state_name(const NodeReport& node) {
   if (node.has_unresponsive_worker) return "unresponsive";
   if (node.is_inactive())
     return std::string(node.membership ? get_membership_name(*node.membership) : "unregistered");
+  if (node.status && node.status->state() == v1::NodeStatus::SERVING && node.is_draining)
+    return node.is_drained ? "drained" : "draining";
   return node.status ? absl::AsciiStrToLower(v1::NodeStatus::State_Name(node.status->state()))
                      : "unreachable";
 }
@@ -158,10 +161,12 @@ Json make_topology_json(const Topology& topology) {
   for (const Topology::Node& node : topology.nodes) {
     json["nodes"].push_back({{"name", node.name},
                              {"site", topology.sites[node.site].name},
-                             {"membership", get_membership_name(node.membership)}});
+                             {"membership", get_membership_name(node.membership)},
+                             {"is_draining", node.is_draining},
+                             {"is_drained", node.is_drained}});
   }
   for (const Topology::Shard& shard : topology.shards) {
-    Json entry = {{"home_site", topology.sites[shard.home_site].name}};
+    Json entry = {{"home_site", topology.sites[shard.home_site].name}, {"is_pinned", shard.is_pinned}};
     for (const NodeId node : shard.replicas) entry["replicas"].push_back(topology.nodes[node].name);
     for (const SiteId site : shard.permitted_sites)
       entry["permitted_sites"].push_back(topology.sites[site].name);
@@ -186,6 +191,8 @@ Json make_shard_json(const ShardReport& shard) {
                         {"has_history_conflict", replica.has_history_conflict()},
                         {"is_receiving_snapshot", replica.is_receiving_snapshot()}});
   }
+  Json learners = Json::array();
+  for (const ReplicaReport& learner : shard.learners) learners.push_back(learner.node_name);
   const v1::ReplicaStatus& leader = shard.get_leader_status();
   return {{"shard", shard.shard},
           {"leader", shard.leader.empty() ? Json() : Json(shard.leader)},
@@ -198,7 +205,8 @@ Json make_shard_json(const ShardReport& shard) {
           {"unconfirmed_write_count", leader.unconfirmed_write_count()},
           {"undecided_prepare_count", leader.undecided_prepare_count()},
           {"waiter_count", shard.waiter_count},
-          {"replicas", replicas}};
+          {"replicas", replicas},
+          {"learners", learners}};
 }
 
 }  // namespace
@@ -216,7 +224,7 @@ std::string format_status_table(const ClusterStatus& status, bool lists_all_shar
   }
   std::string text = format_table(node_rows, /*text_column_count=*/4) + '\n';
   if (shard_rows.size() > 1) text += format_table(shard_rows, /*text_column_count=*/3) + '\n';
-  return text + format_summary(status);
+  return text + format_moves(status) + format_summary(status);
 }
 
 std::string format_status_json(const ClusterStatus& status) {
@@ -226,6 +234,7 @@ std::string format_status_json(const ClusterStatus& status) {
       {"warnings", status.list_warnings()},     {"nodes", Json::array()},         {"shards", Json::array()}};
   for (const NodeReport& node : status.nodes) json["nodes"].push_back(make_node_json(node));
   for (const ShardReport& shard : status.shards) json["shards"].push_back(make_shard_json(shard));
+  json["moves"] = make_moves_json(status);
   json["topology"] = status.topology ? make_topology_json(*status.topology) : Json();
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }

@@ -9,13 +9,16 @@
 
 #include "admin/admin_credentials.h"
 #include "base/clock.h"
+#include "config/active_config.h"
 #include "config/stored_config.h"
+#include "config/units.h"
 #include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kMovePollInterval = std::chrono::milliseconds(250);
 constexpr Duration kReadTimeout = std::chrono::seconds(2);
 // After this long, another node is asked to make a change.
 constexpr Duration kChangeTimeout = std::chrono::seconds(10);
@@ -23,11 +26,6 @@ constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 constexpr Duration kPropagationTimeout = std::chrono::seconds(5);
 // Longer than a planned stop.
 constexpr Duration kStopTimeout = std::chrono::seconds(20);
-
-bool is_refusal(const grpc::Status& status) {
-  return status.error_code() != grpc::UNAVAILABLE && status.error_code() != grpc::DEADLINE_EXCEEDED &&
-         status.error_code() != grpc::CANCELLED;
-}
 
 }  // namespace
 
@@ -78,6 +76,9 @@ void TopologyClient::add_node(const NodeRegistration& node, Duration timeout) {
 
 void TopologyClient::remove_node(const std::string& name, Duration timeout) {
   v1::ChangeTopologyRequest request;
+  request.set_prepare_removal(name);
+  change_topology(request, read_monotonic_clock() + timeout, name);
+  wait_until_drained(name, timeout);
   request.set_stop_node(name);
   change_topology(request, read_monotonic_clock() + timeout, name);
   const Topology topology = topology_.value_or(Topology());
@@ -90,6 +91,85 @@ void TopologyClient::remove_node(const std::string& name, Duration timeout) {
     std::this_thread::sleep_for(kPollInterval);
   request.set_remove_node(name);
   change_topology(request, read_monotonic_clock() + timeout, name);
+}
+
+ReplicaNodes TopologyClient::move_replica(const ReplicaMove& move, Duration timeout) {
+  v1::ChangeTopologyRequest request;
+  v1::ChangeTopologyRequest::ReplicaMove& target = *request.mutable_move_replica();
+  target.set_shard(move.shard);
+  target.set_source(move.source);
+  target.set_target(move.target);
+  target.set_makes_preferred_leader(move.makes_preferred_leader);
+  return change_topology(request, read_monotonic_clock() + timeout).shards.at(move.shard).replicas;
+}
+
+void TopologyClient::unpin_shard(uint32_t shard, Duration timeout) {
+  v1::ChangeTopologyRequest request;
+  request.set_unpin_shard(shard);
+  change_topology(request, read_monotonic_clock() + timeout);
+}
+
+void TopologyClient::drain_node(const std::string& name, Duration timeout) {
+  v1::ChangeTopologyRequest request;
+  request.set_drain_node(name);
+  change_topology(request, read_monotonic_clock() + timeout);
+}
+
+void TopologyClient::cancel_drain(const std::string& name, Duration timeout) {
+  v1::ChangeTopologyRequest request;
+  request.set_cancel_drain(name);
+  change_topology(request, read_monotonic_clock() + timeout);
+}
+
+void TopologyClient::wait_until_moved(ShardId shard, const ReplicaNodes& replicas, Duration timeout,
+                                      const std::function<void()>& on_poll) {
+  const auto list_sites = [](const Topology& topology, const ReplicaNodes& nodes) {
+    std::set<SiteId> sites;
+    for (const NodeId node : nodes) sites.insert(topology.nodes[node].site);
+    return sites;
+  };
+  wait_for_topology(timeout, on_poll, [&](const Topology& topology) {
+    const Topology::Shard& placement = topology.shards.at(shard);
+    // Balancing may continue with a shard that is not pinned, but only within its sites.
+    if (placement.is_pinned ? !std::ranges::is_permutation(placement.replicas, replicas)
+                            : list_sites(topology, placement.replicas) != list_sites(topology, replicas)) {
+      throw std::runtime_error(fmt::format(
+          "the move of shard {} was cancelled or replaced; the log of shard 0's leader has the cause",
+          shard));
+    }
+    return placement.is_moving() ? fmt::format("the move of shard {}, which continues", shard) : "";
+  });
+}
+
+void TopologyClient::wait_until_drained(const std::string& name, Duration timeout,
+                                        const std::function<void()>& on_poll) {
+  wait_for_topology(timeout, on_poll, [&](const Topology& topology) -> std::string {
+    const NodeId id = topology.find_node(name);
+    if (is_removable(topology.nodes.at(id))) return {};
+    if (!topology.nodes[id].is_draining)
+      throw std::runtime_error(fmt::format("the drain of node {} was cancelled", name));
+    const auto copy_count = std::ranges::count_if(
+        topology.shards, [&](const Topology::Shard& shard) { return shard.may_hold_copy(id); });
+    return copy_count > 0
+               ? fmt::format("the drain of node {}, which has {} copies left and continues", name, copy_count)
+               : fmt::format("every shard to confirm that node {} has no vote, which needs a leader of each",
+                             name);
+  });
+}
+
+void TopologyClient::wait_for_topology(Duration timeout, const std::function<void()>& on_poll,
+                                       const std::function<std::string(const Topology&)>& describe_wait) {
+  if (!topology_) fetch_topology();
+  for (const Time deadline = read_monotonic_clock() + timeout;; poll_nodes()) {
+    const std::string goal = describe_wait(get_topology());
+    if (goal.empty()) return;
+    if (read_monotonic_clock() >= deadline) {
+      throw std::runtime_error(fmt::format("timeout after {} waiting for {}; see `tideline status`",
+                                           format_duration(timeout), goal));
+    }
+    on_poll();
+    std::this_thread::sleep_for(kMovePollInterval);
+  }
 }
 
 void TopologyClient::set_permitted_sites(const std::map<std::string, std::vector<std::string>>& site_names,
@@ -150,8 +230,8 @@ std::map<std::string, TopologyReport> TopologyClient::poll_nodes() {
   return reports;
 }
 
-void TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time deadline,
-                                     const std::string& excluded_node) {
+Topology TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time deadline,
+                                         const std::string& excluded_node) {
   const Topology topology = fetch_topology();
   request.set_cluster_id(config_.cluster_id);
   const NodeId excluded_id = topology.find_node(excluded_node);
@@ -174,7 +254,9 @@ void TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time dea
       if (status.ok()) {
         if (std::optional<Topology> changed = decode_topology(response.topology()))
           topology_ = std::move(changed);
-        return wait_until_saved();
+        Topology result = get_topology();
+        wait_until_saved();
+        return result;
       }
       if (is_refusal(status)) throw std::runtime_error(status.error_message());
       cause = status.error_message();
@@ -197,6 +279,11 @@ ClusterConfig fetch_cluster_config(const ClusterConfig& config, const std::strin
   const std::optional<Topology> topology =
       TopologyClient(config, make_admin_credentials(config.tls_directory, identity)).find_topology();
   return topology ? apply_topology(config, *topology) : config;
+}
+
+ClusterConfig fetch_active_config(const ClusterConfig& config, const std::string& identity) {
+  const std::optional<Topology> topology = fetch_cluster_config(config, identity).stored_topology;
+  return topology ? select_active_nodes(config, *topology) : config;
 }
 
 }  // namespace tideline

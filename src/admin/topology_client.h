@@ -7,6 +7,7 @@
 #include <grpcpp/channel.h>
 #include <grpcpp/security/credentials.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "model/placement_change.h"
 #include "model/topology_change.h"
 
 namespace tideline {
@@ -48,21 +50,41 @@ class TopologyClient {
 
   // Each change returns once shard 0 has confirmed it, and the connected nodes have saved it.
   void add_node(const NodeRegistration& node, Duration timeout);
-  // The node makes a planned stop first, if it runs.
+  // Waits until the node is drained, and has it make a planned stop if it runs.
   void remove_node(const std::string& name, Duration timeout);
+  // These return before the copies have moved. See placement_change.h.
+  // The result has the desired copies.
+  ReplicaNodes move_replica(const ReplicaMove& move, Duration timeout);
+  void unpin_shard(uint32_t shard, Duration timeout);
+  void drain_node(const std::string& name, Duration timeout);
+  void cancel_drain(const std::string& name, Duration timeout);
   // See permit_sites.
   void set_permitted_sites(const std::map<std::string, std::vector<std::string>>& site_names,
                            Duration timeout);
   // Raises the cluster version to the newest that any node supports. Returns false if it already was that.
   bool finalize_upgrade(Duration timeout);
 
+  // These wait for a topology that shows the result, and fail if the step is cancelled. They call `on_poll`
+  // several times a second.
+  // `replicas` were the desired copies of `shard` after move_replica.
+  void wait_until_moved(
+      ShardId shard, const ReplicaNodes& replicas, Duration timeout,
+      const std::function<void()>& on_poll = [] {});
+  void wait_until_drained(
+      const std::string& name, Duration timeout, const std::function<void()>& on_poll = [] {});
+  // Returns the result of the last call that has reached a node.
+  const Topology& get_topology() const { return topology_.value(); }
+
  private:
+  // `describe_wait` returns an empty string once the wait is over, and otherwise what it is for.
+  void wait_for_topology(Duration timeout, const std::function<void()>& on_poll,
+                         const std::function<std::string(const Topology&)>& describe_wait);
   std::string find_address(const Topology::Node& node) const;
   // Asks all known nodes, and updates topology_. Returns the reports of those that answer, by address.
   std::map<std::string, TopologyReport> poll_nodes();
-  // `excluded_node` does not run the change.
-  void change_topology(v1::ChangeTopologyRequest request, Time deadline,
-                       const std::string& excluded_node = "");
+  // `excluded_node` does not run the change. Returns the topology that has confirmed it.
+  Topology change_topology(v1::ChangeTopologyRequest request, Time deadline,
+                           const std::string& excluded_node = "");
   void wait_until_saved();
 
   ClusterConfig config_;
@@ -76,5 +98,7 @@ class TopologyClient {
 // Returns `config` with the topology of the running cluster applied, or unchanged if no node answers.
 // `identity` is as for AdminClient.
 ClusterConfig fetch_cluster_config(const ClusterConfig& config, const std::string& identity = "");
+// Like fetch_cluster_config, with select_active_nodes.
+ClusterConfig fetch_active_config(const ClusterConfig& config, const std::string& identity = "");
 
 }  // namespace tideline

@@ -6,6 +6,7 @@
 
 #include "admin/admin_client.h"
 #include "admin/status_format.h"
+#include "cli/admin_clients.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
 #include "cli/standard_streams.h"
@@ -22,6 +23,7 @@ struct StatusFlags {
   bool prints_json = false;
   bool lists_all_shards = false;
   bool is_watching = false;
+  bool waits_for_moves = false;
   Duration wait_timeout{0};
 };
 
@@ -38,15 +40,9 @@ struct CompareFlags {
   Duration timeout = std::chrono::minutes(10);
 };
 
-AdminClient make_admin_client(const ConnectionFlags& flags) {
-  ConnectionTarget target = flags.resolve_target();
-  if (!target.config) return {target.endpoints, target.tls_directory, target.identity};
-  target.config->tls_directory = target.tls_directory;
-  return AdminClient(*target.config, target.identity);
-}
-
 ClusterStatus wait_until_healthy(const AdminClient& client, const StatusFlags& flags) {
   try {
+    if (flags.waits_for_moves) return client.wait_until_settled(flags.wait_timeout);
     return client.wait_until_healthy(flags.wait_timeout, LeaderRequirement::kAnyNode);
   } catch (const std::runtime_error&) {
     if (flags.prints_json) fmt::print("{}", format_status_json(client.assess_health()));
@@ -61,6 +57,7 @@ void run_status(const StatusFlags& flags) {
       flags.wait_timeout > Duration::zero() ? wait_until_healthy(client, flags) : client.assess_health();
   const bool clears_screen = flags.is_watching && !flags.prints_json && isatty(STDOUT_FILENO) != 0;
   while (true) {
+    if (!status.moves.has_controller()) client.fetch_moves(status);
     fmt::print(
         "{}{}", clears_screen ? kClearScreen : "",
         flags.prints_json ? format_status_json(status) : format_status_table(status, flags.lists_all_shards));
@@ -107,6 +104,8 @@ void add_admin_commands(CLI::App& app) {
   status.add_flag("--watch", status_flags->is_watching, "Repeat every second");
   add_duration_option(status, "--wait", status_flags->wait_timeout,
                       "First wait up to this long for a healthy cluster");
+  status.add_flag("--settled", status_flags->waits_for_moves, "Also wait until no copy is left to move")
+      ->needs("--wait");
   status.callback([=] { run_status(*status_flags); });
 
   auto move_flags = std::make_shared<MoveLeaderFlags>();

@@ -60,14 +60,20 @@ struct BenchFlags {
   bool finds_capacity = false;
 };
 
+// Returns the first shard whose preferred leader is a dedicated node.
+std::optional<ShardId> find_isolated_shard(const Topology& topology) {
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (topology.nodes[topology.shards[shard].replicas[0]].is_dedicated) return shard;
+  }
+  return std::nullopt;
+}
+
 bench::RunPlan make_local_plan(BenchFlags& flags) {
   const ClusterConfig layout = flags.cluster.make_layout();
   const auto fault = bench::get_fault_names().find(flags.plan.fault_name);
   const bool is_shard_fault = fault != bench::get_fault_names().end() && bench::is_shard_fault(fault->second);
-  if (is_shard_fault && layout.shard_placements.size() == 1 && !flags.plan.fault_shard &&
-      !flags.plan.has_faulty_merchant) {
-    flags.plan.fault_shard = layout.shard_placements.begin()->first;
-  }
+  if (is_shard_fault && !flags.plan.fault_shard && !flags.plan.has_faulty_merchant)
+    flags.plan.fault_shard = find_isolated_shard(layout.make_topology());
   bench::RunPlan plan = flags.plan.make_plan(layout);
   if (bench::needs_injection(plan.fault.kind) && !flags.cluster.target.connection.config_file.empty()) {
     throw std::runtime_error(

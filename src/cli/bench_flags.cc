@@ -5,6 +5,7 @@
 #include <iostream>
 #include <random>
 
+#include "admin/topology_client.h"
 #include "bench/output_file.h"
 #include "bench/report/plot.h"
 #include "bench/report/text_report.h"
@@ -90,6 +91,7 @@ bench::Target BenchTargetFlags::resolve_target() const {
                        .config_file = connection.config_file,
                        .overwrite_policy = overwrite_policy};
   target.config.tls_directory = resolved.tls_directory;
+  target.config = fetch_active_config(target.config);
   if (!connection.cluster_directory.empty()) {
     target.config_file = LocalCluster::find_config_file(connection.cluster_directory);
     target.local_cluster = LocalCluster::attach_to_directory(connection.cluster_directory);

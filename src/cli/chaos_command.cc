@@ -7,6 +7,7 @@
 #include <memory>
 #include <random>
 
+#include "admin/topology_client.h"
 #include "chaos/chaos_run.h"
 #include "cli/commands.h"
 #include "cli/local_cluster_flags.h"
@@ -14,10 +15,14 @@
 namespace tideline {
 namespace {
 
+// Shorter than the longer faults.
+constexpr Duration kRepairDelay = std::chrono::seconds(5);
+
 struct ChaosFlags {
   int duration_seconds = 60;
   int recovery_timeout_seconds = 90;
   chaos::LoadOptions load{.seed = std::random_device()()};
+  bool has_fixed_placement = false;
   std::string config_file;
   LocalClusterOptions cluster;
 };
@@ -29,7 +34,7 @@ chaos::ChaosOptions make_chaos_options(const ChaosFlags& flags) {
     std::fflush(stdout);
   };
   return {flags.load, std::chrono::seconds(flags.duration_seconds),
-          std::chrono::seconds(flags.recovery_timeout_seconds), print_line};
+          std::chrono::seconds(flags.recovery_timeout_seconds), !flags.has_fixed_placement, print_line};
 }
 
 std::string format_counts(const auto& counts) {
@@ -62,7 +67,9 @@ std::string format_replay_command(const CLI::App& command, const ChaosFlags& fla
 }
 
 chaos::ChaosResult run_on_temporary_cluster(const ChaosFlags& flags) {
-  const auto cluster = LocalCluster::start_temporary(chaos::apply_chaos_defaults(flags.cluster));
+  LocalClusterOptions options = chaos::apply_chaos_defaults(flags.cluster);
+  if (!options.repair_delay && !flags.has_fixed_placement) options.repair_delay = kRepairDelay;
+  const auto cluster = LocalCluster::start_temporary(options);
   try {
     return chaos::run_with_faults(*cluster, make_chaos_options(flags));
   } catch (const std::exception&) {
@@ -77,7 +84,8 @@ void run_chaos_command(const CLI::App& command, const ChaosFlags& flags) {
   const chaos::ChaosResult result =
       flags.config_file.empty()
           ? run_on_temporary_cluster(flags)
-          : chaos::run_without_faults(read_cluster_config(flags.config_file), make_chaos_options(flags));
+          : chaos::run_without_faults(fetch_active_config(read_cluster_config(flags.config_file)),
+                                      make_chaos_options(flags));
   fmt::print("faults:   {}\n", format_counts(result.fault_counts));
   fmt::print("servers:  {}\n", format_counts(result.server_counters));
   fmt::print("requests: {}\n", checker::format_statistics(result.statistics));
@@ -111,12 +119,14 @@ void add_chaos_command(CLI::App& app) {
           ->check(CLI::ExistingFile);
   CLI::App* cluster_options = command->add_option_group("Temporary cluster");
   add_local_cluster_options(*cluster_options, flags->cluster);
+  cluster_options->add_flag("--fixed-placement", flags->has_fixed_placement,
+                            "Request no moves, and neither drain, add nor remove nodes");
   for (CLI::Option* option : cluster_options->get_options()) {
     if (option != cluster_options->get_help_ptr()) option->excludes(config);
   }
   command->footer(
-      "The temporary cluster of this command defaults to 10 shards, 2 workers, 256MiB of memory and 1MiB of "
-      "log retention.");
+      "The temporary cluster of this command defaults to 10 shards, 2 workers, 256MiB of memory, 1MiB of "
+      "log retention and a repair delay of 5s.");
   command->callback([command, flags] { run_chaos_command(*command, *flags); });
 }
 

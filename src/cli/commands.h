@@ -13,6 +13,8 @@ namespace tideline {
 void add_server_commands(CLI::App& app, const ClusterVersions& versions);
 // add-node, remove-node, permit-sites, finalize-upgrade
 void add_topology_commands(CLI::App& app);
+// move-replica, unpin-shard, drain-node
+void add_placement_commands(CLI::App& app);
 // cluster up, cluster down, cluster add-node, cluster fault
 void add_cluster_commands(CLI::App& app);
 // status, move-leader, compare-replicas

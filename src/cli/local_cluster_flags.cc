@@ -50,6 +50,11 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
       "Log that a node keeps for slow followers (default: 2GiB)");
   command.add_option("--round-trip-scale", options.round_trip_scale,
                      "Factor on the round trips between sites (default: 1)");
+  add_duration_option(
+      command, "--repair-delay", [&options](Duration value) { options.repair_delay = value; },
+      "Absence after which a node's copies are replaced (default: 10m)");
+  command.add_option("--balancing", options.is_balancing_enabled,
+                     "Whether copies move to balance the nodes of a site: true (default) or false");
   add_protocol_options(command, options);
 }
 

@@ -10,6 +10,7 @@
 #include "config/sample_config.h"
 #include "server/provisioning.h"
 #include "server/server.h"
+#include "storage/topology_file.h"
 
 namespace tideline {
 namespace {
@@ -26,8 +27,17 @@ struct ServerFlags {
   std::vector<std::string> waived_sites;
   bool are_other_machines_retired = false;
   std::string cluster_id;
+  std::string topology_directory;
   ClusterVersions versions;
 };
+
+Topology read_saved_topology(const ClusterConfig& config, const ServerFlags& flags) {
+  const std::optional<SavedTopology> saved =
+      get_value_or_throw(read_topology_file(flags.topology_directory, config.cluster_id, flags.versions));
+  if (saved) return saved->topology;
+  throw std::runtime_error(fmt::format("--topology-from {} has no intact file `topology` of cluster {}",
+                                       flags.topology_directory, config.cluster_id));
+}
 
 std::string validate_address(const std::string& text) {
   return parse_address(text) ? "" : "expected HOST:PORT, found " + text;
@@ -153,10 +163,17 @@ void add_server_commands(CLI::App& app, const ClusterVersions& versions) {
       "rebuild", "Declare a stopped node's missing data lost, so that its next start rebuilds it");
   add_node_options(rebuild, *flags);
   add_tls_option(rebuild, *flags);
+  rebuild
+      .add_option("--topology-from", flags->topology_directory,
+                  "If no peer runs: a directory with the file `topology` of another node")
+      ->check(CLI::ExistingDirectory);
   rebuild.callback([=] {
     update_data_directories(*flags, "prepared the rebuild of", [&](const ClusterConfig& config, NodeId node) {
-      return declare_data_lost(
-          config, node, [&] { return find_topology_for_rebuild(config, node); }, versions);
+      const auto find_topology = [&] {
+        return flags->topology_directory.empty() ? find_topology_for_rebuild(config, node)
+                                                 : read_saved_topology(config, *flags);
+      };
+      return declare_data_lost(config, node, find_topology, versions);
     });
   });
 

@@ -1,8 +1,7 @@
 // `tideline add-node`, `remove-node`, `permit-sites` and `finalize-upgrade`.
 #include <fmt/core.h>
 
-#include "admin/admin_credentials.h"
-#include "admin/topology_client.h"
+#include "cli/admin_clients.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
 #include "cli/unit_flags.h"
@@ -16,12 +15,6 @@ struct TopologyFlags {
   std::string node_name;
   Duration timeout = std::chrono::seconds(60);
 };
-
-TopologyClient make_topology_client(const ConnectionTarget& target) {
-  auto credentials = make_admin_credentials(target.tls_directory, target.identity);
-  if (target.config) return {*target.config, std::move(credentials)};
-  return {target.endpoints, std::move(credentials)};
-}
 
 const ClusterConfig& get_config(const ConnectionTarget& target) {
   if (!target.config) throw std::runtime_error("this command reads the cluster file; pass --config or --dir");
@@ -48,9 +41,11 @@ void run_add_node(const TopologyFlags& flags) {
 }
 
 void run_remove_node(const TopologyFlags& flags) {
-  make_topology_client(flags.connection.resolve_target()).remove_node(flags.node_name, flags.timeout);
+  TopologyClient client = make_topology_client(flags.connection.resolve_target());
+  client.remove_node(flags.node_name, flags.timeout);
   if (!flags.connection.cluster_directory.empty())
-    forget_local_node(ClusterDirectory(flags.connection.cluster_directory), flags.node_name);
+    forget_local_node(ClusterDirectory(flags.connection.cluster_directory), flags.node_name,
+                      client.get_topology());
   fmt::print("removed {}\n", flags.node_name);
 }
 
@@ -85,8 +80,8 @@ void add_topology_commands(CLI::App& app) {
               run_add_node)
       .add_option("NODE", flags->node_name, "A node whose site and addresses the cluster file has")
       ->required();
-  add_command(app, flags, "remove-node", "Stop a node that has no replicas, and remove it for good",
-              run_remove_node)
+  add_command(app, flags, "remove-node",
+              "Stop a node that is drained or has no copies, and remove it for good", run_remove_node)
       .add_option("NODE", flags->node_name, "The node's name")
       ->required();
   add_command(app, flags, "permit-sites", "Apply permitted_sites of the cluster file to a running cluster",

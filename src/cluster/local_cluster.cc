@@ -5,14 +5,18 @@
 #include <algorithm>
 #include <csignal>
 
+#include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/emulator_control.h"
 #include "cluster/file_corruption.h"
 #include "cluster/local_archivers.h"
 #include "cluster/local_config.h"
+#include "cluster/local_membership.h"
 #include "cluster/temporary_directory.h"
 #include "config/unknown_name.h"
 #include "storage/log/local_witness.h"
+#include "storage/topology_file.h"
 
 namespace tideline {
 namespace {
@@ -30,6 +34,20 @@ void remove_local_witnesses(const ClusterConfig& config) {
     LocalWitness::remove_witness(config.get_local_witness_name(node));
 }
 
+// Returns the data directory with the latest topology, or none if the topology has never changed.
+std::optional<fs::path> find_latest_topology(const ClusterConfig& config) {
+  std::optional<fs::path> directory;
+  uint64_t latest_version = 1;
+  for (const NodeConfig& node : config.nodes) {
+    const std::optional<SavedTopology> saved =
+        read_topology_file(node.data_directory, config.cluster_id, {}).value_or(std::nullopt);
+    if (!saved || saved->topology.version <= latest_version) continue;
+    latest_version = saved->topology.version;
+    directory = node.data_directory;
+  }
+  return directory;
+}
+
 }  // namespace
 
 struct LocalCluster::State {
@@ -44,6 +62,10 @@ struct LocalCluster::State {
     }
   }
 
+  void read_config() {
+    config = read_cluster_config(directory.get_config_file());
+    topology = config.make_topology();
+  }
   const std::string& get_name(NodeId node) const { return config.nodes.at(node).name; }
   const fs::path& get_disk(NodeId node) const { return config.nodes.at(node).data_directory; }
   std::optional<Process> find_process(NodeId node) const {
@@ -56,10 +78,7 @@ struct LocalCluster::State {
   Topology topology;
 };
 
-LocalCluster::LocalCluster(std::unique_ptr<State> state) : state_(std::move(state)) {
-  state_->config = read_cluster_config(state_->directory.get_config_file());
-  state_->topology = state_->config.make_topology();
-}
+LocalCluster::LocalCluster(std::unique_ptr<State> state) : state_(std::move(state)) { state_->read_config(); }
 
 LocalCluster::~LocalCluster() = default;
 
@@ -120,6 +139,30 @@ LocalCluster::NodeSet LocalCluster::find_nodes(std::string_view name) const {
   throw ConfigError(describe_unknown_name("node or site", name, names));
 }
 
+void LocalCluster::refresh_topology() {
+  const ClusterConfig active_config = fetch_active_config(get_config());
+  // Otherwise no node has answered, or the ids differ because a node is being added or removed.
+  if (active_config.stored_topology && active_config.get_node_names() == get_config().get_node_names())
+    state_->topology = *active_config.stored_topology;
+}
+
+NodeId LocalCluster::add_node(const std::string& site_name, Duration timeout) {
+  const std::string name = add_local_node(state_->directory, site_name, timeout).name;
+  state_->read_config();
+  refresh_topology();
+  return get_config().get_node_id(name);
+}
+
+void LocalCluster::remove_node(NodeId node, Duration timeout) {
+  const std::string name = state_->get_name(node);
+  TopologyClient client(get_config(), make_admin_credentials(get_config().tls_directory, ""));
+  client.drain_node(name, timeout);
+  client.remove_node(name, timeout);
+  forget_local_node(state_->directory, name, client.get_topology());
+  state_->read_config();
+  refresh_topology();
+}
+
 std::optional<pid_t> LocalCluster::find_node_pid(NodeId node) const {
   const auto process = state_->find_process(node);
   return process ? std::optional(process->get_pid()) : std::nullopt;
@@ -178,8 +221,12 @@ void LocalCluster::wipe_disk(NodeId node) {
   fs::remove_all(state_->get_disk(node));
   const ClusterDirectory& directory = state_->directory;
   const std::string& name = state_->get_name(node);
-  if (!run_command(directory.make_command(
-          name, {"rebuild", "--config", directory.get_config_file(), "--node", name}))) {
+  std::vector<std::string> arguments = {"rebuild", "--config", directory.get_config_file(), "--node", name};
+  // Without a peer, the cluster file may no longer determine the ids and the fingerprint.
+  const std::optional<fs::path> source = find_latest_topology(get_config());
+  if (source && !fetch_cluster_config(get_config()).stored_topology)
+    arguments.insert(arguments.end(), {"--topology-from", *source});
+  if (!run_command(directory.make_command(name, arguments))) {
     throw std::runtime_error(
         fmt::format("cannot declare the disk of {} lost:\n{}", name, directory.read_log_tail(name)));
   }

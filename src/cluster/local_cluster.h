@@ -37,6 +37,8 @@ struct LocalClusterOptions {
   // A change of these restarts all processes. Unset: the value in the existing directory, or else a default
   // that suits this machine.
   std::optional<ProtocolOptions> protocol;
+  std::optional<Duration> repair_delay;
+  std::optional<bool> is_balancing_enabled;
   std::optional<int> worker_threads;
   std::optional<int> frontend_threads;
   std::optional<uint64_t> memory_budget_bytes;
@@ -86,11 +88,20 @@ class LocalCluster {
 
   const std::filesystem::path& get_directory() const;
   const ClusterConfig& get_config() const;
+  // As of the cluster file, or of the last refresh_topology.
   const Topology& get_topology() const;
   // The file that receives the node's standard output and standard error, over all its starts.
   std::filesystem::path get_log_file(NodeId node) const;
   // Returns the node with that name, or the nodes of the site with that name, or all nodes for "all".
   NodeSet find_nodes(std::string_view name) const;
+
+  // These three change get_config and get_topology, so no other thread may use this object meanwhile.
+  // Reads the placement from the running nodes, if any answers.
+  void refresh_topology();
+  // See add_local_node. Returns its id.
+  NodeId add_node(const std::string& site_name, Duration timeout);
+  // Drains the node and removes it. The ids of the later nodes decrease.
+  void remove_node(NodeId node, Duration timeout);
 
   // None if the process does not run.
   std::optional<pid_t> find_node_pid(NodeId node) const;

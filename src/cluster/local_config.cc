@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/controller_table.h"
 #include "config/protocol_table.h"
 #include "model/topology_change.h"
 
@@ -113,6 +114,10 @@ void update_local_config(ClusterConfig& config, const LocalClusterOptions& optio
   if (options.round_trip_scale) config.sites = make_default_sites(*options.round_trip_scale);
   if (options.protocol) check_protocol_options(*options.protocol);
   config.protocol = options.protocol.value_or(config.protocol);
+  ControllerOptions& controller = config.controller;
+  controller.repair_delay = options.repair_delay.value_or(controller.repair_delay);
+  controller.is_balancing_enabled = options.is_balancing_enabled.value_or(controller.is_balancing_enabled);
+  check_controller_options(controller);
   for (NodeConfig& node : config.nodes) {
     NodeResources& resources = node.resources;
     resources.memory_budget_bytes = options.memory_budget_bytes.value_or(resources.memory_budget_bytes);

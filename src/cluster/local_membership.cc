@@ -29,15 +29,19 @@ NodeId find_incomplete_node(const ClusterConfig& config, const Topology& topolog
   return kNoNode;
 }
 
-NodeId append_node(const ClusterDirectory& directory, ClusterConfig& config, const Topology& topology,
-                   SiteId site) {
-  // The default placement depends on the nodes in the file, and the tools that read it need the actual one.
-  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+// The default placement depends on the nodes in the file, and needs one at each site.
+void record_placement(const Topology& topology, ClusterConfig& config) {
+  for (ShardId shard = 0; shard < config.shard_count; ++shard) {
     for (int replica = 0; replica < kReplicaCount; ++replica) {
       config.shard_placements[shard][replica] =
           config.get_node_id(topology.nodes[topology.shards[shard].replicas[replica]].name);
     }
   }
+}
+
+NodeId append_node(const ClusterDirectory& directory, ClusterConfig& config, const Topology& topology,
+                   SiteId site) {
+  record_placement(topology, config);
   NodeConfig node{.site = site, .resources = config.nodes.front().resources};
   for (int number = 1; node.name.empty() || topology.find_node(node.name) != kNoNode; ++number)
     node.name = fmt::format("{}-{}", config.sites[site].name, number);
@@ -93,7 +97,7 @@ NodeConfig add_local_node(const ClusterDirectory& directory, const std::string& 
   }
 }
 
-void forget_local_node(const ClusterDirectory& directory, const std::string& name) {
+void forget_local_node(const ClusterDirectory& directory, const std::string& name, const Topology& topology) {
   const FileDescriptor lock = directory.acquire_lock();
   stop_processes(directory, {name}, SIGKILL);
   ClusterConfig config = read_cluster_config(directory.get_config_file());
@@ -101,13 +105,8 @@ void forget_local_node(const ClusterDirectory& directory, const std::string& nam
   if (node == config.nodes.end()) return;
   const NodeId id = node - config.nodes.begin();
   LocalWitness::remove_witness(config.get_local_witness_name(id));
-  // A node of the original cluster may have no replica, and the default placement depends on it.
-  const Topology topology = config.make_topology();
-  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    for (NodeId& replica : config.shard_placements[shard] = topology.shards[shard].replicas)
-      replica = replica > id ? replica - 1 : int{replica};
-  }
   config.nodes.erase(node);
+  record_placement(topology, config);
   directory.write_config(config);
 }
 

@@ -12,6 +12,6 @@ namespace tideline {
 NodeConfig add_local_node(const ClusterDirectory& directory, const std::string& site_name, Duration timeout);
 
 // Stops the removed node `name`, and deletes it from the cluster file. Its data directory stays.
-void forget_local_node(const ClusterDirectory& directory, const std::string& name);
+void forget_local_node(const ClusterDirectory& directory, const std::string& name, const Topology& topology);
 
 }  // namespace tideline

@@ -38,6 +38,8 @@ std::vector<Topology::Shard> place_shards(const ClusterConfig& config) {
     for (ShardId shard = 0; shard < shards.size(); ++shard) {
       const SiteId leader_site = config.leader_site.value_or(config.get_home_site(shard));
       const SiteId site = replica == 0 ? leader_site : config.sites[leader_site].followers[replica - 1];
+      // All shards are then placed explicitly.
+      if (site_nodes[site].empty()) continue;
       const NodeId leader = replica == 0 ? kNoNode : shards[shard].replicas[0];
       const NodeId node = std::ranges::min(site_nodes[site], {}, [&](NodeId candidate) {
         return std::pair(replica_counts[candidate], followed_counts[{leader, candidate}]);

@@ -14,6 +14,7 @@
 #include "config/access_rules.h"
 #include "config/address.h"
 #include "config/config_error.h"
+#include "config/controller_options.h"
 #include "config/machine_limits.h"
 #include "model/topology.h"
 #include "protocol/options.h"
@@ -96,6 +97,7 @@ struct ClusterConfig {
   // The largest UDP payload between nodes, if it differs from the transport's default.
   std::optional<size_t> max_datagram_bytes;
   ProtocolOptions protocol;
+  ControllerOptions controller;
   // The names of the sites that a shard may use, or kAllSites. If it is empty, each shard keeps to the sites
   // of its first replicas.
   std::vector<std::string> permitted_sites;

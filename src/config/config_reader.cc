@@ -7,6 +7,7 @@
 #include <set>
 
 #include "config/cluster_config.h"
+#include "config/controller_table.h"
 #include "config/protocol_table.h"
 #include "config/table_reader.h"
 #include "model/topology_change.h"
@@ -18,11 +19,14 @@ using Names = TableReader::Names;
 
 constexpr size_t kMaxNameBytes = 63;
 
-const Names kRootKeys = {"format_version", "cluster_id",      "shard_count",
-                         "leader_site",    "tls_directory",   "max_datagram_bytes",
-                         "resources",      "protocol",        "sites",
-                         "nodes",          "shards",          "permitted_sites",
-                         "clients",        "revoked_serials", "require_site_prefix"};
+const Names kRootKeys = {"format_version",  "cluster_id",
+                         "shard_count",     "leader_site",
+                         "tls_directory",   "max_datagram_bytes",
+                         "resources",       "protocol",
+                         "sites",           "nodes",
+                         "shards",          "permitted_sites",
+                         "controller",      "clients",
+                         "revoked_serials", "require_site_prefix"};
 const Names kResourceKeys = {"worker_threads", "frontend_threads", "memory_budget", "log_retention"};
 const Names kSiteKeys = {"name", "prefixes", "followers", "round_trips", "permitted_sites"};
 const Names kNodeKeys = {"name",           "site",           "peer_address",    "peer_listen",
@@ -100,11 +104,13 @@ class ConfigReader {
     }
     config_.protocol = read_protocol_table(root_);
     config_.access = read_access_rules(root_);
+    config_.controller = read_controller_table(root_);
     read_sites();
     config_.permitted_sites = read_permitted_sites(root_);
     if (root_.has_key("leader_site")) config_.leader_site = root_.get_name_index("leader_site", site_names_);
     read_nodes();
     for (const TableReader& table : root_.get_tables("shards", kShardKeys)) read_placement(table);
+    if (std::ssize(config_.shard_placements) < config_.shard_count) check_sites_have_nodes();
     return std::move(config_);
   }
 
@@ -191,6 +197,10 @@ class ConfigReader {
     }
     const NodeResources defaults = read_resources(root_, {});
     for (const TableReader& table : node_tables_) config_.nodes.push_back(read_node(table, defaults));
+  }
+
+  // The default placement needs them.
+  void check_sites_have_nodes() const {
     for (SiteId site = 0; site < site_names_.size(); ++site) {
       if (std::ranges::any_of(
               config_.nodes, [&](const NodeConfig& node) { return node.site == site && !node.is_dedicated; }))

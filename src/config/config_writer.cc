@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "config/cluster_config.h"
+#include "config/controller_table.h"
 #include "config/protocol_table.h"
 #include "config/units.h"
 
@@ -84,7 +85,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
   const NodeResources defaults = config.nodes.empty() ? NodeResources{} : config.nodes[0].resources;
   // Omitted, the thread counts and the memory budget follow the machine that reads the file.
   if (defaults != NodeResources{}) text += "\n[resources]\n" + format_resources(defaults);
-  text += format_protocol_table(config.protocol);
+  text += format_protocol_table(config.protocol) + format_controller_table(config.controller);
   for (SiteId site = 0; site < config.sites.size(); ++site) text += format_site(config, site);
   for (const NodeConfig& node : config.nodes) text += format_node(config, node, defaults);
   for (const Grant& grant : config.access.grants) {

@@ -47,12 +47,15 @@ struct Topology {
     bool is_draining = false;
     // It gets copies only from an operator.
     bool is_dedicated = false;
+    // The controller has seen that no membership names this draining node, so it may be removed.
+    bool is_drained = false;
 
     bool is_active() const { return membership == NodeMembership::kActive; }
     bool may_be_arbiter() const { return is_active() && !is_draining; }
     bool is_removed() const { return membership == NodeMembership::kRemoved; }
     bool operator==(const Node&) const = default;
-    TIDELINE_FIELDS(name, site, membership, peer_address, client_address, is_draining, is_dedicated)
+    TIDELINE_FIELDS(name, site, membership, peer_address, client_address, is_draining, is_dedicated,
+                    is_drained)
   };
   struct Shard {
     // The desired copies, at three different sites. The first is the preferred leader. The shard's leader

@@ -4,15 +4,13 @@
 
 #include <algorithm>
 
+#include "model/placement_change.h"
+#include "model/refusal.h"
+
 namespace tideline {
 namespace {
 
 constexpr size_t kMaxListedShardCount = 8;
-
-template <typename... Arguments>
-absl::Status make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return absl::FailedPreconditionError(fmt::format(format, std::forward<Arguments>(arguments)...));
-}
 
 absl::Status check_addresses_unused(const Topology& topology, const NodeRegistration& registration) {
   for (const Topology::Node& node : topology.nodes) {
@@ -28,14 +26,16 @@ absl::Status check_addresses_unused(const Topology& topology, const NodeRegistra
 absl::Status check_no_replicas(const Topology& topology, NodeId node) {
   std::vector<ShardId> shards;
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    if (topology.find_replica_index(shard, node) >= 0) shards.push_back(shard);
+    if (topology.shards[shard].may_hold_copy(node)) shards.push_back(shard);
   }
   if (shards.empty()) return absl::OkStatus();
   const size_t count = shards.size();
   shards.resize(std::min(count, kMaxListedShardCount));
-  return make_refusal("node {} has {} replicas, whose shards would be left without {} sites: {}{}",
-                      topology.nodes[node].name, count, kReplicaCount, fmt::join(shards, ", "),
-                      count > shards.size() ? ", ..." : "");
+  return make_refusal(
+      "node {} has {} replicas, whose shards would be left without {} sites: {}{}; run `tideline drain-node` "
+      "first",
+      topology.nodes[node].name, count, kReplicaCount, fmt::join(shards, ", "),
+      count > shards.size() ? ", ..." : "");
 }
 
 }  // namespace
@@ -63,11 +63,25 @@ absl::Status register_node(Topology& topology, const NodeRegistration& registrat
 }
 
 absl::Status advance_membership(Topology& topology, std::string_view name, NodeMembership membership) {
-  const NodeId id = topology.find_node(name);
-  if (id == kNoNode) return make_refusal("the cluster has no node {:?}", name);
-  Topology::Node& node = topology.nodes[id];
+  const absl::StatusOr<NodeId> id = find_named_node(topology, name);
+  if (!id.ok()) return id.status();
+  Topology::Node& node = topology.nodes[*id];
   node.membership = std::max(node.membership, membership);
-  return node.membership > NodeMembership::kActive ? check_no_replicas(topology, id) : absl::OkStatus();
+  return node.membership > NodeMembership::kActive ? check_no_replicas(topology, *id) : absl::OkStatus();
+}
+
+absl::Status prepare_removal(Topology& topology, std::string_view name) {
+  const absl::StatusOr<NodeId> id = find_named_node(topology, name);
+  if (!id.ok()) return id.status();
+  const Topology::Node& node = topology.nodes[*id];
+  if (node.is_draining || node.is_removed()) return absl::OkStatus();
+  return topology.count_replicas(*id) > 0 ? check_no_replicas(topology, *id) : drain_node(topology, name);
+}
+
+absl::Status advance_removal(Topology& topology, std::string_view name, NodeMembership membership) {
+  if (const NodeId id = topology.find_node(name); id != kNoNode && !is_removable(topology.nodes[id]))
+    return make_refusal("node {} is not drained, so a shard may need its copy or its vote", name);
+  return advance_membership(topology, name, membership);
 }
 
 absl::Status permit_sites(Topology& topology,
@@ -99,8 +113,9 @@ absl::Status check_permitted_sites(const Topology& topology) {
       const SiteId site = topology.nodes[node].site;
       if (shard.may_use_site(site)) continue;
       return make_refusal(
-          "shard {} has a replica at site {}, which permitted_sites omits for the shards of site {}", id,
-          topology.sites[site].name, topology.sites[shard.home_site].name);
+          "shard {} has a replica at site {}, which permitted_sites omits for the shards of site {}; move it "
+          "with `tideline move-replica` first",
+          id, topology.sites[site].name, topology.sites[shard.home_site].name);
     }
   }
   return absl::OkStatus();

@@ -29,6 +29,13 @@ absl::Status register_node(Topology& topology, const NodeRegistration& registrat
 // Advances the node `name` to `membership`, unless it is already there or beyond.
 absl::Status advance_membership(Topology& topology, std::string_view name, NodeMembership membership);
 
+// The first step of a removal. It drains the node, which must have no desired copy unless it is draining.
+absl::Status prepare_removal(Topology& topology, std::string_view name);
+// True if no membership names `node`. Only an active node can be an arbiter or get a copy.
+inline bool is_removable(const Topology::Node& node) { return !node.is_active() || node.is_drained; }
+// The later steps: advance_membership for a node that is_removable.
+absl::Status advance_removal(Topology& topology, std::string_view name, NodeMembership membership);
+
 // `site_names` has, by the name of a home site, the sites that its shards may use. An empty list permits only
 // the sites of each shard's present replicas. The shards of other home sites stay unchanged.
 absl::Status permit_sites(Topology& topology,

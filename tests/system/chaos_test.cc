@@ -12,7 +12,8 @@ using ChaosTest = SystemTest;
 
 TEST_F(ChaosTest, RandomFaultsLeaveValidHistory) {
   // The run sets a retention, under which the fixture's load continues.
-  start_cluster({.shard_count = 10}, checker::kUnexpiringRequestTime);
+  start_cluster({.shard_count = 10, .repair_delay = std::chrono::seconds(5)},
+                checker::kUnexpiringRequestTime);
   const chaos::ChaosResult result = chaos::run_with_faults(
       *cluster_, {.load = {.seed = 1},
                   .duration = std::chrono::seconds(20),

@@ -5,7 +5,7 @@
 
 #include "cluster/cluster_directory.h"
 #include "config/files.h"
-#include "system/system_fixture.h"
+#include "system/command_fixture.h"
 
 namespace tideline {
 namespace {
@@ -14,10 +14,6 @@ namespace fs = std::filesystem;
 
 using testing::AllOf;
 using testing::HasSubstr;
-using testing::StartsWith;
-
-auto is_success(const std::string& text = "") { return AllOf(StartsWith("success: "), HasSubstr(text)); }
-auto is_failure(const std::string& text) { return AllOf(StartsWith("failure: "), HasSubstr(text)); }
 
 // Returns the content and the modification time of every entry below `directory`.
 std::map<fs::path, std::pair<size_t, fs::file_time_type>> describe_files(const fs::path& directory) {
@@ -29,22 +25,8 @@ std::map<fs::path, std::pair<size_t, fs::file_time_type>> describe_files(const f
   return files;
 }
 
-class MembershipTest : public SystemTest {
+class MembershipTest : public CommandTest {
  protected:
-  // Returns "success: " or "failure: ", and the output.
-  std::string run_program(std::vector<std::string> arguments, const std::string& program = TIDELINE_PROGRAM) {
-    const fs::path output_file = cluster_->get_directory() / "output";
-    fs::remove(output_file);
-    arguments.insert(arguments.begin(), program);
-    const bool has_succeeded = run_command({arguments, cluster_->get_directory(), output_file});
-    return (has_succeeded ? "success: " : "failure: ") + read_file(output_file);
-  }
-
-  std::string run_on_cluster(std::vector<std::string> arguments) {
-    arguments.insert(arguments.end(), {"--dir", "."});
-    return run_program(arguments);
-  }
-
   nlohmann::json get_status() {
     const std::string output = run_on_cluster({"status", "--json"});
     return nlohmann::json::parse(output.substr(output.find('{')));
@@ -127,7 +109,7 @@ TEST_F(MembershipTest, AddedNodeServesSurvivesRestartsAndIsRemoved) {
   cluster_->stop_node(kSingapore);
   ASSERT_THAT(run_on_cluster({"cluster", "add-node", "tokyo"}), is_success("tokyo-2 serves"));
   heal_cluster();
-  EXPECT_THAT(run_on_cluster({"status"}), is_success("tokyo-2"));
+  EXPECT_THAT(run_on_cluster({"status", "--wait", "90s"}), is_success("tokyo-2"));
 
   auto grown_cluster = LocalCluster::attach_to_directory(cluster_->get_directory());
   const NodeId added = grown_cluster->find_nodes("tokyo-2").front();
@@ -144,7 +126,10 @@ TEST_F(MembershipTest, AddedNodeServesSurvivesRestartsAndIsRemoved) {
     grown_cluster->start_node(node);
     grown_cluster->wait_until_healthy(kTimeout);
   }
-  cluster_->kill_nodes(cluster_->find_nodes("all"));
+  // No peer answers this rebuild.
+  grown_cluster->kill_nodes(grown_cluster->find_nodes("all"));
+  grown_cluster->wipe_disk(kFrankfurt);
+  grown_cluster->start_node(added);
   heal_cluster();
   EXPECT_EQ(read_balance(added, "singapore/bob"), 30);
 
@@ -152,11 +137,12 @@ TEST_F(MembershipTest, AddedNodeServesSurvivesRestartsAndIsRemoved) {
   EXPECT_THAT(run_on_cluster({"remove-node", "tokyo-1"}), is_failure("would be left without 3 sites"));
   EXPECT_THAT(run_on_cluster({"remove-node", "tokyo-9"}), is_failure("has no node"));
   fs::copy_file(cluster_->get_directory() / "cluster.toml", cluster_->get_directory() / "grown.toml");
+  ASSERT_THAT(run_on_cluster({"drain-node", "tokyo-2", "--timeout", "90s"}), is_success("is drained"));
   EXPECT_THAT(run_on_cluster({"remove-node", "tokyo-2"}), is_success("removed tokyo-2"));
   EXPECT_THAT(read_file(grown_cluster->get_log_file(added)), HasSubstr("removed from the cluster"));
   EXPECT_THAT(run_program({"server", "--config", "grown.toml", "--node", "tokyo-2"}),
               is_failure("was removed"));
-  EXPECT_THAT(run_program({"status", "--config", "grown.toml"}),
+  EXPECT_THAT(run_program({"status", "--wait", "90s", "--config", "grown.toml"}),
               AllOf(is_success(), Not(HasSubstr("tokyo-2"))));
   EXPECT_THAT(run_on_cluster({"cluster", "add-node", "tokyo"}), is_success("tokyo-3 serves"));
   EXPECT_EQ(get_status()["topology"]["nodes"][added]["membership"], "removed");
@@ -168,6 +154,7 @@ TEST_F(MembershipTest, PeersRefuseANodeThatWasRemovedWhileItWasDown) {
   const auto grown_cluster = LocalCluster::attach_to_directory(cluster_->get_directory());
   const NodeId added = grown_cluster->find_nodes("oregon-2").front();
   grown_cluster->kill_node(added);
+  ASSERT_THAT(run_on_cluster({"drain-node", "oregon-2", "--timeout", "90s"}), is_success());
   ASSERT_THAT(run_program({"remove-node", "oregon-2", "--config", "cluster.toml"}), is_success());
   grown_cluster->start_node(added);
   wait_until("the peers refuse the node", [&] {

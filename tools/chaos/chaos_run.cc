@@ -25,7 +25,7 @@ class CounterSamples {
     for (const auto& [start, node] : samples_) {
       for (const char* name :
            {"elections", "handovers", "undone_writes", "cascaded_writes", "inquiries", "log_reads",
-            "snapshots_installed", "replicas_recovered", "malformed_messages"}) {
+            "snapshots_installed", "replicas_recovered", "copies_moved", "malformed_messages"}) {
         sums[name] += node.get_counter(name);
       }
     }
@@ -49,7 +49,8 @@ LocalClusterOptions apply_chaos_defaults(LocalClusterOptions options) {
 
 ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) {
   const AdminClient admin(cluster.get_config());
-  FaultInjector injector(cluster, options.load.seed, options.recovery_timeout, options.log);
+  FaultInjector injector(cluster, options.load.seed, options.recovery_timeout, options.log,
+                         options.changes_placement);
   RetentionLoad retention_load(cluster.get_config(), options.load.seed, options.recovery_timeout);
   LoadOptions load_options = options.load;
   load_options.request_time = checker::kUnexpiringRequestTime;
@@ -60,7 +61,7 @@ ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) 
     samples.take_sample(admin);
     options.log(fmt::format("{} sends confirmed", load.get_confirmed_count()));
   }
-  injector.wait_until_healthy();
+  injector.settle_placement();
 
   options.log("reading all data, checking the history and comparing the replicas");
   ChaosResult result;

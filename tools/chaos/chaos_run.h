@@ -15,6 +15,9 @@ struct ChaosOptions {
   Duration duration = std::chrono::seconds(60);
   // How long a healed cluster may take to become healthy, or may confirm nothing.
   Duration recovery_timeout = std::chrono::seconds(90);
+  // See FaultInjector.
+  bool changes_placement = true;
+  // Several threads call it.
   LogFunction log = [](std::string_view) {};
 };
 

@@ -122,9 +122,10 @@ void CheckedLoad::submit_send(const checker::OutgoingSend& send) {
   if (read_options.mode == ReadMode::kFresh) options.read_mode = client::ReadMode::kFresh;
   if (read_options.clock != 0) options.token = {token.data(), token.size()};
   if (read_options.max_staleness_ms != 0) options.max_staleness = milliseconds(read_options.max_staleness_ms);
-  client::Client& client = options.allow_resend
+  const std::vector<NodeId> site_nodes = config_.get_site_nodes(send.site);
+  client::Client& client = options.allow_resend || site_nodes.empty()
                                ? *site_clients_[send.site]
-                               : *node_clients_[random_.draw_element(config_.get_site_nodes(send.site))];
+                               : *node_clients_[random_.draw_element(site_nodes)];
   const auto make_callback = [this, index = send.index](bool is_final) {
     return [this, index, is_final](const client::Result& result) { record_result(index, result, is_final); };
   };

@@ -20,6 +20,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr size_t kMaxAddedNodeCount = 2;
+
 std::string read_last_line(const std::filesystem::path& log_file) {
   std::ifstream file(log_file);
   std::string last_line;
@@ -33,16 +35,25 @@ bool is_refusal(const std::string& cause) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log)
+FaultInjector::FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log,
+                             bool changes_placement)
     : cluster_(cluster),
       admin_(cluster.get_config()),
       random_(seed),
       recovery_timeout_(recovery_timeout),
-      log_(std::move(log)) {}
+      log_(std::move(log)),
+      original_node_count_(cluster.get_config().nodes.size()) {
+  if (changes_placement) placement_driver_.emplace(cluster.get_config(), ~seed, log_);
+}
 
 void FaultInjector::run_episode() {
   sleep_between(200, 2000);
   if (random_.draw_chance(25)) move_leaders();
+  if (placement_driver_) {
+    if (random_.draw_chance(25)) add_or_remove_node();
+    cluster_.refresh_topology();
+    placement_driver_->resume_requests();
+  }
   const bool has_disk_fault = random_.draw_chance(40);
   if (has_disk_fault) inject_disk_fault();
   for (int count = random_.draw_integer(has_disk_fault ? 0 : 1, 3); count > 0; --count) {
@@ -61,6 +72,19 @@ void FaultInjector::run_episode() {
 
 void FaultInjector::wait_until_healthy() {
   admin_.wait_until_healthy(recovery_timeout_, LeaderRequirement::kAnyNode, [this] { check_processes(); });
+}
+
+void FaultInjector::settle_placement() {
+  if (!placement_driver_) return wait_until_healthy();
+  placement_driver_->pause_requests();
+  admin_.wait_until_settled(recovery_timeout_, [this] { check_processes(); });
+  cluster_.refresh_topology();
+}
+
+std::map<std::string, int> FaultInjector::get_fault_counts() const {
+  std::map<std::string, int> counts = fault_counts_;
+  if (placement_driver_) counts.merge(placement_driver_->get_request_counts());
+  return counts;
 }
 
 void FaultInjector::run_supervised(const std::function<void()>& task) {
@@ -235,10 +259,13 @@ void FaultInjector::limit_latent_damage(SiteId site) {
   wait_until_healthy();
   std::set<SiteId> sites = {site};
   for (const NodeId node : corrupted_nodes_) sites.insert(cluster_.get_config().nodes[node].site);
-  if (sites.size() >= kReplicaCount) compare_replicas();
+  if (sites.size() < kReplicaCount) return;
+  compare_replicas();
+  if (placement_driver_) placement_driver_->resume_requests();
 }
 
 void FaultInjector::compare_replicas() {
+  settle_placement();
   while (true) {
     const size_t damage_count = corrupted_nodes_.size();
     try {
@@ -255,7 +282,7 @@ void FaultInjector::compare_replicas() {
 }
 
 void FaultInjector::move_leaders() {
-  wait_until_healthy();
+  settle_placement();
   const Topology& topology = cluster_.get_topology();
   for (int count = random_.draw_integer(1, 3); count > 0; --count) {
     const auto shard = static_cast<ShardId>(random_.draw_index(topology.shards.size()));
@@ -263,6 +290,21 @@ void FaultInjector::move_leaders() {
     record_fault("leader move", {node});
     run_supervised([&] { admin_.move_leader(shard, topology.nodes[node].name, recovery_timeout_); });
   }
+}
+
+// The faults that follow coincide with the balancing of an added node.
+void FaultInjector::add_or_remove_node() {
+  placement_driver_->pause_requests();
+  // These steps cannot restart a node that exits because it has found its damage.
+  corrupted_nodes_.empty() ? wait_until_healthy() : compare_replicas();
+  const size_t added_count = cluster_.get_config().nodes.size() - original_node_count_;
+  const std::string site = random_.draw_element(cluster_.get_config().sites).name;
+  if (random_.draw_index(kMaxAddedNodeCount) >= added_count)
+    return record_fault("added node", {cluster_.add_node(site, recovery_timeout_)});
+  const auto node = static_cast<NodeId>(original_node_count_ + added_count - 1);
+  record_fault("removed node", {node});
+  placement_driver_->cancel_drains(recovery_timeout_);
+  cluster_.remove_node(node, recovery_timeout_);
 }
 
 void FaultInjector::heal_faults() {

@@ -7,12 +7,14 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include "admin/admin_client.h"
 #include "base/random.h"
+#include "chaos/placement_driver.h"
 #include "cluster/local_cluster.h"
 
 namespace tideline::chaos {
@@ -21,13 +23,17 @@ using LogFunction = std::function<void(std::string_view line)>;
 
 class FaultInjector {
  public:
-  FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log);
+  // With `changes_placement`, copies move during all faults, and nodes are added and removed between them.
+  FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log,
+                bool changes_placement = false);
 
   // Returns with all nodes running and all links healed. Throws std::runtime_error if a node exits by itself,
   // or the cluster is not healthy within the recovery timeout where that is required.
   void run_episode();
   // Returns once every shard has a leader and no replica is recovering. Throws like run_episode.
   void wait_until_healthy();
+  // Requests no further move until the next episode, and waits until no copy is left to move.
+  void settle_placement();
   // Throws unless the replicas are equal. It reads all tables, so each node finds and repairs its damage.
   void compare_replicas();
   // Throws if a node has exited without a fault that explains it.
@@ -35,7 +41,7 @@ class FaultInjector {
   // Runs `task` on another thread, and calls check_processes until it ends.
   void run_supervised(const std::function<void()>& task);
 
-  const std::map<std::string, int>& get_fault_counts() const { return fault_counts_; }
+  std::map<std::string, int> get_fault_counts() const;
 
  private:
   using NodeSet = LocalCluster::NodeSet;
@@ -57,6 +63,7 @@ class FaultInjector {
   void limit_latent_damage(SiteId site);
   void flap_link(NodeId from, NodeId to);
   void move_leaders();
+  void add_or_remove_node();
   void heal_faults();
 
   // Kills the processes, or also clears their shared memory, as a reboot does.
@@ -75,6 +82,9 @@ class FaultInjector {
   Random random_;
   Duration recovery_timeout_;
   LogFunction log_;
+  // The load uses these nodes, so they stay.
+  const size_t original_node_count_;
+  std::optional<PlacementDriver> placement_driver_;
 
   std::set<NodeId> stopped_nodes_;
   std::set<NodeId> paused_nodes_;

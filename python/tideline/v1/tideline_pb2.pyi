@@ -237,7 +237,7 @@ class MoveLeaderResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "uptime_us", "version", "worker_count"]
+    __slots__ = ["certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "unreleased_shard_count", "uptime_us", "version", "worker_count"]
     class Outage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -280,6 +280,7 @@ class NodeStatus(_message.Message):
     STATE_FIELD_NUMBER: _ClassVar[int]
     STATE_UNSPECIFIED: NodeStatus.State
     STOPPING: NodeStatus.State
+    UNRELEASED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     UPTIME_US_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     WORKER_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -308,10 +309,11 @@ class NodeStatus(_message.Message):
     site: str
     start_count: int
     state: NodeStatus.State
+    unreleased_shard_count: int
     uptime_us: int
     version: str
     worker_count: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ..., unreleased_shard_count: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]
@@ -441,7 +443,7 @@ class ReadOptions(_message.Message):
     def __init__(self, mode: _Optional[_Union[ReadOptions.Mode, str]] = ..., token: _Optional[bytes] = ..., max_staleness_ms: _Optional[int] = ..., page: _Optional[_Union[PageQuery, _Mapping]] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "has_history_conflict", "impairment", "is_computing_digest", "is_lagging", "is_pinned", "is_receiving_snapshot", "is_recovering", "is_unverified", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
+    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "has_history_conflict", "impairment", "is_computing_digest", "is_lagging", "is_learner", "is_pinned", "is_receiving_snapshot", "is_recovering", "is_unverified", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
     class Impairment(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -456,6 +458,7 @@ class ReplicaStatus(_message.Message):
     IMPAIRMENT_FIELD_NUMBER: _ClassVar[int]
     IS_COMPUTING_DIGEST_FIELD_NUMBER: _ClassVar[int]
     IS_LAGGING_FIELD_NUMBER: _ClassVar[int]
+    IS_LEARNER_FIELD_NUMBER: _ClassVar[int]
     IS_PINNED_FIELD_NUMBER: _ClassVar[int]
     IS_RECEIVING_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     IS_RECOVERING_FIELD_NUMBER: _ClassVar[int]
@@ -487,6 +490,7 @@ class ReplicaStatus(_message.Message):
     impairment: ReplicaStatus.Impairment
     is_computing_digest: bool
     is_lagging: bool
+    is_learner: bool
     is_pinned: bool
     is_receiving_snapshot: bool
     is_recovering: bool
@@ -501,7 +505,7 @@ class ReplicaStatus(_message.Message):
     unconfirmed_write_count: int
     undecided_prepare_count: int
     waiting_piece_count: int
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ..., is_computing_digest: bool = ..., impairment: _Optional[_Union[ReplicaStatus.Impairment, str]] = ..., is_unverified: bool = ..., has_history_conflict: bool = ..., is_pinned: bool = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ..., is_computing_digest: bool = ..., impairment: _Optional[_Union[ReplicaStatus.Impairment, str]] = ..., is_unverified: bool = ..., has_history_conflict: bool = ..., is_pinned: bool = ..., is_learner: bool = ...) -> None: ...
 
 class RequestDigestRequest(_message.Message):
     __slots__ = ["shard"]

@@ -30,7 +30,7 @@ grpc::Status AdminService::MoveLeader(grpc::ServerContext* context, const v1::Mo
                                       v1::MoveLeaderResponse*) {
   if (grpc::Status status = check_shard_request(*context, request->shard()); !status.ok()) return status;
   const auto shard = static_cast<ShardId>(request->shard());
-  const Topology& topology = runtime_.get_topology();
+  const Topology topology = *runtime_.get_current_topology();
   std::vector<std::string> replica_names;
   for (const NodeId node : topology.shards[shard].replicas) {
     replica_names.push_back(topology.nodes[node].name);
@@ -65,7 +65,7 @@ grpc::Status AdminService::RequestFlush(grpc::ServerContext* context, const v1::
 grpc::Status AdminService::check_shard_request(const grpc::ServerContext& context, uint32_t shard) const {
   grpc::Status permission = authorizer_.check_caller(context, CertificateRole::kAdmin).status;
   if (!permission.ok()) return permission;
-  const size_t shard_count = runtime_.get_topology().shards.size();
+  const size_t shard_count = runtime_.get_current_topology()->shards.size();
   if (shard >= shard_count) {
     return {grpc::StatusCode::INVALID_ARGUMENT,
             fmt::format("shard is {}; it must be from 0 to {}", shard, shard_count - 1)};

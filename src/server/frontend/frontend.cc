@@ -87,7 +87,7 @@ absl::Status Frontend::start_serving() {
   feed_directory_ = std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer);
   replica_service_ = make_replica_service(runtime_, services_.authorizer, *feed_directory_);
   builder.RegisterService(replica_service_.get()).RegisterService(feed_directory_.get());
-  topology_service_ = make_topology_service(runtime_, services_.authorizer);
+  topology_service_ = make_topology_service(monitor_, services_.authorizer);
   builder.RegisterService(topology_service_.get());
   retention_service_ = make_retention_service(runtime_, services_.authorizer);
   builder.RegisterService(retention_service_.get());

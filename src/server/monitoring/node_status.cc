@@ -30,6 +30,7 @@ void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
   target.set_is_unverified(source.is_unverified);
   target.set_has_history_conflict(source.has_history_conflict);
   target.set_is_pinned(source.is_pinned);
+  target.set_is_learner(source.is_learner);
   target.set_is_receiving_snapshot(source.is_receiving_snapshot);
   target.set_impairment(static_cast<v1::ReplicaStatus::Impairment>(source.impairment));
   target.set_last_index(source.last_index);
@@ -65,6 +66,7 @@ void add_replicas(std::span<const WorkerStatus> workers, v1::NodeStatus& status)
   std::vector<ReplicaStatus> replicas;
   for (const WorkerStatus& worker : workers) {
     status.set_pending_send_count(status.pending_send_count() + worker.pending_send_count);
+    status.set_unreleased_shard_count(status.unreleased_shard_count() + worker.unreleased_shard_count);
     replicas.insert(replicas.end(), worker.replicas.begin(), worker.replicas.end());
   }
   std::ranges::sort(replicas, {}, &ReplicaStatus::shard);

@@ -29,6 +29,11 @@ std::shared_ptr<const Topology> TopologyCache::get_topology() const {
   return topology_;
 }
 
+std::shared_ptr<const Topology> TopologyCache::get_applied_topology() {
+  const std::lock_guard adoption_lock(adoption_mutex_);
+  return get_topology();
+}
+
 ClusterVersions TopologyCache::get_versions() const {
   const std::lock_guard lock(mutex_);
   return versions_;

@@ -30,6 +30,8 @@ class TopologyCache {
   void stop_cache() { thread_ = {}; }
 
   std::shared_ptr<const Topology> get_topology() const;
+  // Returns the latest topology that the listener has got.
+  std::shared_ptr<const Topology> get_applied_topology();
   ClusterVersions get_versions() const;
 
   // Saves the confirmed `topology` and passes it to the listener, unless this node has that version or a

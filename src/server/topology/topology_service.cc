@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "model/placement_change.h"
 #include "model/topology_change.h"
 #include "server/frontend/call.h"
 #include "server/logging.h"
-#include "server/topology/topology_changer.h"
+#include "server/topology/controller_thread.h"
 #include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
@@ -39,10 +40,29 @@ absl::Status set_permitted_sites(Topology& topology, const Request::PermittedSit
   return status.ok() ? check_permitted_sites(topology) : status;
 }
 
+void describe_moves(const ControllerStatus& status, v1::MovesResponse& response) {
+  response.set_has_controller(true);
+  for (const ActiveMove& move : status.active_moves) {
+    v1::MovesResponse::ActiveMove& target = *response.add_active_moves();
+    target.set_shard(move.shard);
+    target.set_copied_bytes(move.copied_bytes);
+    target.set_total_bytes(move.total_bytes);
+  }
+  for (const PlannedMove& move : status.queued_moves)
+    ++(*response.mutable_queued_move_counts())[std::string(get_name(move.reason))];
+  response.set_remaining_bytes(status.remaining_bytes);
+  if (status.remaining_time)
+    response.set_remaining_seconds(std::chrono::ceil<std::chrono::seconds>(*status.remaining_time).count());
+  response.mutable_delays()->Add(status.delays.begin(), status.delays.end());
+}
+
 class TopologyService final : public v1::TopologyAdmin::Service {
  public:
-  TopologyService(NodeRuntime& runtime, Authorizer& authorizer)
-      : runtime_(runtime), authorizer_(authorizer), changer_(runtime) {}
+  TopologyService(const NodeMonitor& monitor, Authorizer& authorizer)
+      : runtime_(monitor.get_runtime()),
+        authorizer_(authorizer),
+        changer_(runtime_),
+        controller_(monitor, changer_) {}
 
   grpc::Status GetTopology(grpc::ServerContext* context, const v1::GetTopologyRequest* request,
                            v1::TopologyResponse* response) override {
@@ -73,6 +93,15 @@ class TopologyService final : public v1::TopologyAdmin::Service {
     return status;
   }
 
+  grpc::Status GetMoves(grpc::ServerContext* context, const v1::GetMovesRequest* /*request*/,
+                        v1::MovesResponse* response) override {
+    grpc::Status permission = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
+    if (!permission.ok()) return permission;
+    if (const auto status = controller_.get_status(*runtime_.get_current_topology()))
+      describe_moves(*status, *response);
+    return grpc::Status::OK;
+  }
+
  private:
   void describe_topology(uint64_t min_version, v1::TopologyResponse& response) const {
     const std::shared_ptr<const Topology> topology = runtime_.get_current_topology();
@@ -97,10 +126,23 @@ class TopologyService final : public v1::TopologyAdmin::Service {
     switch (request.change_case()) {
       case Request::kAddNode:
         return add_node(topology, request.add_node());
+      case Request::kMoveReplica: {
+        const Request::ReplicaMove& move = request.move_replica();
+        return move_replica(topology,
+                            {move.shard(), move.source(), move.target(), move.makes_preferred_leader()});
+      }
+      case Request::kUnpinShard:
+        return unpin_shard(topology, request.unpin_shard());
+      case Request::kDrainNode:
+        return drain_node(topology, request.drain_node());
+      case Request::kCancelDrain:
+        return cancel_drain(topology, request.cancel_drain());
+      case Request::kPrepareRemoval:
+        return prepare_removal(topology, request.prepare_removal());
       case Request::kStopNode:
-        return advance_membership(topology, request.stop_node(), NodeMembership::kLeaving);
+        return advance_removal(topology, request.stop_node(), NodeMembership::kLeaving);
       case Request::kRemoveNode:
-        return advance_membership(topology, request.remove_node(), NodeMembership::kRemoved);
+        return advance_removal(topology, request.remove_node(), NodeMembership::kRemoved);
       case Request::kPermitSites:
         return set_permitted_sites(topology, request.permit_sites());
       case Request::kRaiseClusterVersion:
@@ -120,12 +162,13 @@ class TopologyService final : public v1::TopologyAdmin::Service {
   NodeRuntime& runtime_;
   Authorizer& authorizer_;
   TopologyChanger changer_;
+  ControllerThread controller_;
 };
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> make_topology_service(NodeRuntime& runtime, Authorizer& authorizer) {
-  return std::make_unique<TopologyService>(runtime, authorizer);
+std::unique_ptr<grpc::Service> make_topology_service(const NodeMonitor& monitor, Authorizer& authorizer) {
+  return std::make_unique<TopologyService>(monitor, authorizer);
 }
 
 }  // namespace tideline

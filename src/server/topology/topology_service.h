@@ -6,10 +6,11 @@
 #include <memory>
 
 #include "server/frontend/authorization.h"
-#include "server/runtime/node_runtime.h"
+#include "server/monitoring/node_monitor.h"
 
 namespace tideline {
 
-std::unique_ptr<grpc::Service> make_topology_service(NodeRuntime& runtime, Authorizer& authorizer);
+// The service owns the ControllerThread. `monitor` has started.
+std::unique_ptr<grpc::Service> make_topology_service(const NodeMonitor& monitor, Authorizer& authorizer);
 
 }  // namespace tideline

@@ -13,12 +13,13 @@ constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(200);
 // Accumulates the usage of one node from samples of its counters, across restarts.
 class NodeMeter {
  public:
-  void add_sample(const ClusterConfig& config, const NodeReport& report) {
+  void add_sample(const Topology& topology, const NodeReport& report) {
     if (!report.status) return;
     Sample sample{report.status->uptime_us(), report.status->cpu_time_us(), report.get_counter("elections")};
     for (const v1::LinkStatus& link : report.status->links()) {
-      const SiteId peer_site = config.nodes[config.get_node_id(link.node_name())].site;
-      if (config.sites[peer_site].name != report.status->site()) sample.wan_bytes += link.sent_bytes();
+      const NodeId peer = topology.find_node(link.node_name());
+      if (peer != kNoNode && topology.sites[topology.nodes[peer].site].name != report.status->site())
+        sample.wan_bytes += link.sent_bytes();
     }
     const Sample previous = !last_ ? sample : sample.uptime_us < last_->uptime_us ? Sample{} : *last_;
     // A node that is stopping reports no counters.
@@ -61,8 +62,10 @@ ServerUsage measure_servers(const ClusterConfig& config, const RunPlan& plan, Si
   std::vector<NodeMeter> meters(endpoints.size());
   plan.run_periodically(plan.get_measured_interval(), kSampleInterval, [&](Duration) {
     const ClusterStatus status = admin.collect_status(kSampleInterval);
+    // Nodes may be added during the run.
+    if (!status.topology) return;
     for (size_t index = 0; index < meters.size(); ++index)
-      meters[index].add_sample(config, status.nodes[index]);
+      meters[index].add_sample(*status.topology, status.nodes[index]);
   });
   ServerUsage usage;
   for (const NodeMeter& meter : meters) usage.merge_from(meter.get_usage());
@@ -110,7 +113,8 @@ void track_leaders(const ClusterConfig& config, const RunPlan& plan, SiteId site
     const NodeReport report = admin.collect_status(kLeaderPollInterval).nodes.at(0);
     if (!report.status) return;
     for (const v1::ShardView& view : report.status->shards()) {
-      if (!view.leader().empty()) leaders.at(view.shard()) = config.get_node_id(view.leader());
+      const NodeId leader = topology.find_node(view.leader());
+      if (leader != kNoNode && view.shard() < leaders.size()) leaders[view.shard()] = leader;
     }
     update_floors();
   };

@@ -1,0 +1,20 @@
+#include "cli/admin_clients.h"
+
+#include "admin/admin_credentials.h"
+
+namespace tideline {
+
+AdminClient make_admin_client(const ConnectionFlags& flags) {
+  ConnectionTarget target = flags.resolve_target();
+  if (!target.config) return {target.endpoints, target.tls_directory, target.identity};
+  target.config->tls_directory = target.tls_directory;
+  return AdminClient(*target.config, target.identity);
+}
+
+TopologyClient make_topology_client(const ConnectionTarget& target) {
+  auto credentials = make_admin_credentials(target.tls_directory, target.identity);
+  if (target.config) return {*target.config, std::move(credentials)};
+  return {target.endpoints, std::move(credentials)};
+}
+
+}  // namespace tideline

@@ -1,0 +1,1 @@
+add_component(controller tideline_config)

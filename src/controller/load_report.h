@@ -1,0 +1,64 @@
+// What each node sends to the controller, about once a second.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/codec.h"
+#include "model/ids.h"
+
+namespace tideline {
+
+struct ReplicaLoad {
+  ShardId shard = 0;
+  Term term = 0;
+  bool is_leader = false;
+  // It has the shard's data, and is not an incoming or outgoing copy.
+  bool is_complete = false;
+  // A moving average of the log bytes per second that it applies.
+  uint64_t log_rate = 0;
+  uint64_t stored_bytes = 0;
+  EpochIndex applied_index = 0;
+
+  // The other fields are a leader's, and describe its latest membership.
+  // It is durable and not joint.
+  bool is_membership_final = false;
+  // See Topology::Shard::placement_version.
+  uint64_t placement_version = 0;
+  // A fourth copy is not a voter: it catches up, or is about to be released.
+  std::vector<NodeId> copies;
+  // Also the arbiters.
+  std::vector<NodeId> voters;
+  // Of the snapshot for an incoming copy.
+  uint64_t sent_bytes = 0;
+
+  // True if `node` is one of the three copies that own a voter's slot.
+  bool has_established_copy(NodeId node) const {
+    return std::ranges::find(copies, node) - copies.begin() <
+           std::min<ptrdiff_t>(std::ssize(copies), kReplicaCount);
+  }
+
+  TIDELINE_FIELDS(shard, term, is_leader, is_complete, log_rate, stored_bytes, applied_index,
+                  is_membership_final, placement_version, copies, voters, sent_bytes)
+};
+
+struct LoadReport {
+  // The workers had at least this version when they described their replicas.
+  uint64_t topology_version = 0;
+  uint32_t worker_count = 1;
+  // The free space above the reserve at which the node's shards refuse new data.
+  uint64_t spare_disk_bytes = 0;
+  // One of its complete replicas is impaired.
+  bool is_impaired = false;
+  // It has refused sends since its last report, or one of its shards lags.
+  bool is_overloaded = false;
+  // Indexed by SiteId. 0 where it has no link.
+  std::vector<uint32_t> round_trips_ms;
+  std::vector<ReplicaLoad> replicas;
+
+  TIDELINE_FIELDS(topology_version, worker_count, spare_disk_bytes, is_impaired, is_overloaded,
+                  round_trips_ms, replicas)
+};
+
+}  // namespace tideline

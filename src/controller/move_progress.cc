@@ -1,0 +1,70 @@
+#include "controller/move_progress.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// The membership changes of a move take about as long as copying this many bytes.
+constexpr uint64_t kFixedCostBytes = uint64_t{64} << 20;
+// A longer time without a move ends a series.
+constexpr Duration kMaxSeriesGap = std::chrono::seconds(5);
+
+}  // namespace
+
+void MoveProgress::record_sample(const Topology& topology, const ClusterLoad& load, Time now) {
+  sample_time_ = now;
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (topology.shards[shard].is_moving()) {
+      update_move(topology, load, shard);
+    } else if (const auto move = moves_.extract(shard)) {
+      finished_cost_ += kFixedCostBytes + move.mapped().total_bytes;
+    }
+  }
+  if (last_active_time_ < now - kMaxSeriesGap) {
+    start_time_ = now;
+    finished_cost_ = 0;
+  }
+  if (!moves_.empty()) last_active_time_ = now;
+}
+
+void MoveProgress::update_move(const Topology& topology, const ClusterLoad& load, ShardId shard) {
+  Move& move = moves_[shard];
+  const uint64_t placement_version = topology.shards[shard].placement_version;
+  const ReplicaLoad* leader = load.shards[shard].leader_load;
+  if (move.placement_version != placement_version)
+    move = {.placement_version = placement_version, .progress_time = sample_time_};
+  if (leader == nullptr) {
+    move.progress_time = sample_time_;
+    return;
+  }
+  const std::vector<NodeId> incoming_nodes = list_incoming_nodes(topology, load, shard);
+  EpochIndex applied_index = 0;
+  for (const NodeId node : incoming_nodes) {
+    if (const ReplicaLoad* replica = load.find_replica(node, shard)) applied_index += replica->applied_index;
+  }
+  const bool has_snapshot = incoming_nodes.empty() || (applied_index > 0 && leader->sent_bytes == 0);
+  const uint64_t total_bytes = std::max(load.shards[shard].stored_bytes, leader->sent_bytes);
+  const uint64_t copied_bytes = has_snapshot ? total_bytes : leader->sent_bytes;
+  if (applied_index != move.applied_index || (!has_snapshot && copied_bytes != move.copied_bytes))
+    move.progress_time = sample_time_;
+  move = {placement_version, copied_bytes, total_bytes, applied_index, move.progress_time};
+}
+
+std::vector<ActiveMove> MoveProgress::list_moves() const {
+  std::vector<ActiveMove> moves;
+  for (const auto& [shard, move] : moves_) moves.push_back({shard, move.copied_bytes, move.total_bytes});
+  return moves;
+}
+
+std::optional<Duration> MoveProgress::estimate_time(size_t move_count, uint64_t byte_count) const {
+  uint64_t done_cost = finished_cost_;
+  for (const auto& [shard, move] : moves_) done_cost += move.copied_bytes;
+  // A few bytes say nothing about the fixed costs.
+  if (done_cost < kFixedCostBytes) return std::nullopt;
+  const auto remaining_cost = static_cast<double>(move_count * kFixedCostBytes + byte_count);
+  return std::chrono::duration_cast<Duration>((sample_time_ - start_time_) *
+                                              (remaining_cost / static_cast<double>(done_cost)));
+}
+
+}  // namespace tideline

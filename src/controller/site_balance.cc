@@ -1,0 +1,111 @@
+#include "controller/site_balance.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+// A leader executes, routes and replicates what a follower only logs and applies.
+constexpr double kLeaderWorkFactor = 3;
+// From these loads per node on, work and bytes have their full weight. Below them they are mostly noise.
+constexpr double kSignificantWork = 4 << 20;
+constexpr double kSignificantBytes = 1 << 30;
+// Relative to the counts of leaders and copies, which stand in for future load.
+constexpr double kWorkWeight = 20;
+constexpr double kFullDiskWeight = 64;
+// A move needs a difference between its two nodes of this many times the copy's load, and of this part of a
+// fair share. A factor of 1 would only reverse the difference.
+constexpr double kMinDifferenceFactor = 1.5;
+constexpr double kMinRelativeDifference = 0.08;
+
+}  // namespace
+
+SiteBalance::SiteBalance(const Topology& topology, const ClusterLoad& load)
+    : topology_(topology),
+      load_(load),
+      loads_(topology.nodes.size()),
+      fair_shares_(topology.nodes.size(), {1, 1, 1, 1}),
+      weights_(topology.nodes.size()) {
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) add_shard(shard);
+  std::vector<std::vector<NodeId>> site_nodes(topology.sites.size());
+  for (NodeId id = 0; id < topology.nodes.size(); ++id) {
+    const Topology::Node& node = topology.nodes[id];
+    if (node.is_active() && !node.is_draining && !node.is_dedicated && load.nodes[id].report != nullptr)
+      site_nodes[node.site].push_back(id);
+  }
+  for (const std::vector<NodeId>& nodes : site_nodes) compute_shares(nodes);
+}
+
+double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) const {
+  const NodeId source = topology_.shards[shard].replicas[replica_index];
+  const Vector copy = measure_copy(shard, replica_index);
+  double gain = 0;
+  for (int dimension = 0; dimension < kDimensionCount; ++dimension) {
+    const double source_share = fair_shares_[source][dimension];
+    const double target_share = fair_shares_[target][dimension];
+    const double size = copy[dimension] * (1 / source_share + 1 / target_share) / 2;
+    const double difference =
+        loads_[source][dimension] / source_share - loads_[target][dimension] / target_share;
+    const double min_difference = std::max(kMinDifferenceFactor * size, kMinRelativeDifference);
+    gain += weights_[target][dimension] * size * (difference - min_difference);
+  }
+  return gain;
+}
+
+double SiteBalance::rate_target(ShardId shard, int replica_index, NodeId target) const {
+  const Vector copy = measure_copy(shard, replica_index);
+  double cost = 0;
+  for (int dimension = 0; dimension < kDimensionCount; ++dimension) {
+    const double share = fair_shares_[target][dimension];
+    cost += weights_[target][dimension] * (loads_[target][dimension] + copy[dimension]) / share;
+  }
+  return cost;
+}
+
+SiteBalance::Vector SiteBalance::measure_copy(ShardId shard, int replica_index) const {
+  const ShardLoad& load = load_.shards[shard];
+  const bool is_leader = replica_index == 0;
+  return {is_leader ? 1.0 : 0.0, 1, static_cast<double>(load.log_rate) * (is_leader ? kLeaderWorkFactor : 1),
+          static_cast<double>(load.stored_bytes)};
+}
+
+void SiteBalance::scale_shard(ShardId shard, double factor) {
+  for (int index = 0; index < kReplicaCount; ++index) {
+    const Vector copy = measure_copy(shard, index);
+    Vector& load = loads_[topology_.shards[shard].replicas[index]];
+    for (int dimension = 0; dimension < kDimensionCount; ++dimension)
+      load[dimension] += factor * copy[dimension];
+  }
+}
+
+void SiteBalance::compute_shares(const std::vector<NodeId>& site_nodes) {
+  if (site_nodes.empty()) return;
+  Vector total_load{};
+  Vector total_capacity{};
+  double max_disk_use = 0;
+  for (const NodeId node : site_nodes) {
+    const LoadReport& report = *load_.nodes[node].report;
+    uint64_t disk_bytes = report.spare_disk_bytes + 1;
+    for (const ReplicaLoad& replica : report.replicas) disk_bytes += replica.stored_bytes;
+    const double worker_count = std::max<uint32_t>(report.worker_count, 1);
+    Vector& capacity = fair_shares_[node];
+    capacity = {worker_count, worker_count, worker_count, static_cast<double>(disk_bytes)};
+    max_disk_use = std::max(max_disk_use, std::min(loads_[node][kBytes] / capacity[kBytes], 1.0));
+    for (int dimension = 0; dimension < kDimensionCount; ++dimension) {
+      total_load[dimension] += loads_[node][dimension];
+      total_capacity[dimension] += capacity[dimension];
+    }
+  }
+  const auto node_count = static_cast<double>(site_nodes.size());
+  const Vector weights = {1, 1,
+                          kWorkWeight * std::min(total_load[kWork] / node_count / kSignificantWork, 1.0),
+                          std::min(total_load[kBytes] / node_count / kSignificantBytes, 1.0) * max_disk_use +
+                              kFullDiskWeight * max_disk_use * max_disk_use * max_disk_use};
+  for (const NodeId node : site_nodes) {
+    weights_[node] = weights;
+    for (int dimension = 0; dimension < kDimensionCount; ++dimension)
+      fair_shares_[node][dimension] *= std::max(total_load[dimension], 1.0) / total_capacity[dimension];
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,140 @@
+#include "server/topology/controller_thread.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "server/logging.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kIdleInterval = std::chrono::seconds(1);
+// While copies move, so that the next move follows soon.
+constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+// A new controller first waits for the reports of all nodes.
+constexpr Duration kStartDelay = 5 * kIdleInterval / 2;
+// These two also bound how long the destructor waits.
+constexpr Duration kSampleTimeout = std::chrono::seconds(1);
+constexpr Duration kChangeTimeout = std::chrono::seconds(3);
+
+struct ReportMessage {
+  NodeId sender = kNoNode;
+  NodeId receiver = kNoNode;
+  LoadReport report;
+
+  TIDELINE_FIELDS(sender, receiver, report)
+};
+
+bool has_pending_step(const Topology& topology) {
+  return std::ranges::any_of(topology.shards, &Topology::Shard::is_moving) ||
+         std::ranges::any_of(topology.nodes, [](const Topology::Node& node) {
+           return node.is_active() && node.is_draining && !node.is_drained;
+         });
+}
+
+// No node counts as absent while `own_node` has no link to another site, since the fault is then its own.
+std::vector<bool> list_absent_nodes(const Topology& topology, NodeId own_node,
+                                    const std::vector<LinkState>& links) {
+  std::vector<bool> is_absent(topology.nodes.size());
+  bool has_remote_link = false;
+  for (NodeId node = 0; node < std::min(links.size(), is_absent.size()); ++node) {
+    if (node == own_node || !topology.nodes[node].is_active()) continue;
+    is_absent[node] = !links[node].is_connected && links[node].relay == kNoNode;
+    has_remote_link |= links[node].is_connected && topology.nodes[node].site != topology.nodes[own_node].site;
+  }
+  return has_remote_link ? is_absent : std::vector<bool>(is_absent.size());
+}
+
+}  // namespace
+
+ControllerThread::ControllerThread(const NodeMonitor& monitor, TopologyChanger& changer)
+    : runtime_(monitor.get_runtime()),
+      changer_(changer),
+      node_(runtime_.get_options().node),
+      reporter_(monitor),
+      absences_(runtime_.get_config().controller.repair_delay),
+      thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
+
+std::optional<ControllerStatus> ControllerThread::get_status(const Topology& topology) const {
+  const std::lock_guard lock(mutex_);
+  const Time now = read_monotonic_clock();
+  if (!controller_ || now < controller_start_time_ + kStartDelay) return std::nullopt;
+  return controller_->get_status(topology, now);
+}
+
+void ControllerThread::run_loop(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "controller");
+  while (!stop_token.stop_requested()) {
+    if (runtime_.get_state() == NodeState::kServing)
+      run_iteration(*runtime_.get_topology_cache().get_applied_topology());
+    const Duration interval =
+        has_pending_step(*runtime_.get_current_topology()) ? kBusyInterval : kIdleInterval;
+    std::unique_lock lock(mutex_);
+    stop_condition_.wait_for(lock, stop_token, interval, [] { return false; });
+  }
+}
+
+void ControllerThread::run_iteration(const Topology& topology) {
+  const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime_.collect_worker_statuses(kSampleTimeout);
+  if (!workers.ok() || workers->empty()) return;
+  const std::vector<LinkState> links = runtime_.get_peer_exchange().get_links();
+  const NodeId controller_node = (*workers)[runtime_.get_worker_index(0)].shards[0].leader;
+  LoadReport report = reporter_.make_report(topology, *workers, links, read_monotonic_clock());
+  if (controller_node != node_ && controller_node < links.size()) {
+    const LinkState& link = links[controller_node];
+    runtime_.get_peer_exchange().send_load_report(
+        link.is_connected || link.relay == kNoNode ? controller_node : link.relay,
+        encode(ReportMessage{node_, controller_node, report}));
+  }
+  if (const std::optional<ControllerStep> step =
+          run_controller(topology, controller_node, links, std::move(report)))
+    store_step(topology, *step);
+}
+
+std::optional<ControllerStep> ControllerThread::run_controller(const Topology& topology,
+                                                               NodeId controller_node,
+                                                               const std::vector<LinkState>& links,
+                                                               LoadReport own_report) {
+  const std::lock_guard lock(mutex_);
+  const Time now = read_monotonic_clock();
+  absences_.record_sample(list_absent_nodes(topology, node_, links), now);
+  if (controller_node != node_) {
+    controller_.reset();
+  } else if (!controller_) {
+    controller_.emplace(runtime_.get_config().controller, absences_);
+    controller_start_time_ = now;
+  }
+  receive_reports(now);
+  if (!controller_) return std::nullopt;
+  controller_->record_report(node_, std::move(own_report), now);
+  if (now < controller_start_time_ + kStartDelay) return std::nullopt;
+  ControllerStep step = controller_->plan_step(topology, now);
+  return step.changes.empty() ? std::nullopt : std::optional(std::move(step));
+}
+
+void ControllerThread::receive_reports(Time now) {
+  PeerExchange& exchange = runtime_.get_peer_exchange();
+  for (const std::string& bytes : exchange.take_load_reports()) {
+    ReportMessage message;
+    if (!decode(bytes, message) || message.sender >= kMaxNodeCount) continue;
+    if (message.receiver != node_) {
+      exchange.send_load_report(message.receiver, bytes);
+    } else if (controller_) {
+      controller_->record_report(message.sender, std::move(message.report), now);
+    }
+  }
+}
+
+void ControllerThread::store_step(const Topology& topology, const ControllerStep& step) {
+  // After a conflict the changer adopts the later version, from which the next step is planned.
+  const auto apply_step = [&](Topology& latest) {
+    if (latest.version != topology.version) return absl::AbortedError("the topology has changed");
+    latest = step.topology;
+    return absl::OkStatus();
+  };
+  if (!changer_.change_topology(apply_step, read_monotonic_clock() + kChangeTimeout).ok()) return;
+  for (const std::string& change : step.changes) log_event("placement changed", {{"change", change}});
+}
+
+}  // namespace tideline

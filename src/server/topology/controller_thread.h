@@ -1,0 +1,48 @@
+// Sends this node's load reports to the leader of shard 0, and runs the controller while this node is that.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "controller/controller.h"
+#include "server/topology/load_reporter.h"
+#include "server/topology/topology_changer.h"
+
+namespace tideline {
+
+class ControllerThread {
+ public:
+  // `monitor` has started. Both arguments must outlive this object.
+  ControllerThread(const NodeMonitor& monitor, TopologyChanger& changer);
+
+  // Returns none unless the controller runs on this node. Thread-safe.
+  std::optional<ControllerStatus> get_status(const Topology& topology) const;
+
+ private:
+  void run_loop(const std::stop_token& stop_token);
+  void run_iteration(const Topology& topology);
+  // Returns the next topology, if this node is `controller_node` and has a change to make.
+  std::optional<ControllerStep> run_controller(const Topology& topology, NodeId controller_node,
+                                               const std::vector<LinkState>& links, LoadReport own_report);
+  // Records the reports for this node, and relays the others.
+  void receive_reports(Time now);
+  void store_step(const Topology& topology, const ControllerStep& step);
+
+  NodeRuntime& runtime_;
+  TopologyChanger& changer_;
+  const NodeId node_;
+  LoadReporter reporter_;
+
+  // Guards the members up to the next blank line.
+  mutable std::mutex mutex_;
+  std::condition_variable_any stop_condition_;
+  AbsenceTracker absences_;
+  std::optional<Controller> controller_;
+  Time controller_start_time_;
+
+  std::jthread thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,1 @@
+add_component_test(controller tideline_controller)
