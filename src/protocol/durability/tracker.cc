@@ -32,6 +32,8 @@ bool CutTable::contradicts_epoch(const EpochIdentity& epoch) const {
 }
 
 void DurabilityTracker::record_publication(VoterSlot slot, const Position& position) {
+  // The state leaves the cache between two ticks, and a new watermark touches most of its lines.
+  prefetch_object(&shards_[position.shard]);
   auto& publications = shards_[position.shard].publications;
   if (!kIsEarlier(publications[slot], position)) return;
   publications[slot] = position;
