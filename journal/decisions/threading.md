@@ -271,6 +271,18 @@ The 4% of the workers are within the cluster's noise. **The targets of 22 us, 4 
 transactions at saturation. So 22 us leave 110 us for all wake-ups, syncs and epochs, and a single sleep costs 30. Polling the socket on a worker's thread would save one sleep, or an estimated 1 us per transaction, and was not
 built. The replay, which has no threads, disks or sockets, has an excess of 2.0 ms at the median, so 4 of the 6 ms are syncs and hops between threads and processes.
 
+### Prefetching the shards' state
+
+A worker's state leaves the cache between two ticks, and each visit then missed one line after another. Both builds of the replay ran at the same time at 250,000/s, three times, on a machine whose speed varied by a factor of
+two. The figures are therefore ratios of samples within one run.
+
+| Prefetch | Ratio | Before | After |
+|---|---|---|---|
+| A shard's durability state, at a publication | The tracker to the whole worker | 8.3-9.2% | 5.7-6.4% |
+| The active `Replica` and `Leader` objects, at the start of a busy iteration | The whole worker to unchanged functions that pack and apply records | 4.9-5.6 | 4.6-5.1 |
+
+The replay overstates both gains, because its workers share one core's cache.
+
 ## Replaced tests of the worker assignment
 
 The four cases of `WorkerAssignmentTest` were rewritten for the rule that spreads workers by load. `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` now keeps its workers busy instead of blocking them.

@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tideline {
 namespace {
+
+// More would evict each other before their visits.
+constexpr size_t kMaxPrefetchedReplicaCount = 48;
 
 // The log and the store wake the worker, but do not say for which shard.
 bool awaits_disk(Replica& replica) {
@@ -41,6 +46,18 @@ void ReplicaSchedule::poll_inactive_replicas(absl::FunctionRef<bool(Replica&)> h
     const Entry& entry = entries_[shard];
     if (entry.remaining_iterations == 0 && !entry.is_deferred && has_input(*entry.replica))
       activate_replica(shard);
+  }
+}
+
+void ReplicaSchedule::prefetch_replicas() const {
+  if (!is_busy() || shards_.size() > kMaxPrefetchedReplicaCount) return;
+  for (const ShardId shard : shards_) {
+    const Entry& entry = entries_[shard];
+    if (entry.remaining_iterations > 0 || entry.is_deferred) prefetch_object(entry.replica);
+  }
+  for (const ShardId shard : shards_) {
+    const Entry& entry = entries_[shard];
+    if (entry.remaining_iterations > 0 && entry.was_leader) prefetch_object(entry.replica->get_leader());
   }
 }
 

@@ -37,6 +37,9 @@ class ReplicaSchedule {
   // Activates each inactive replica for which `has_input` returns true. Omits the deferred ones.
   void poll_inactive_replicas(absl::FunctionRef<bool(Replica&)> has_input);
 
+  // Starts to load the replicas that a busy worker is about to visit, which leave the cache between two
+  // ticks.
+  void prefetch_replicas() const;
   // Activates the replicas whose wakeup is due.
   void begin_iteration();
   // Requests the first wakeup of any replica.

@@ -636,6 +636,7 @@ Worker::Worker(const WorkerConfig& config, WorkerHost& host, Log& log, std::vect
 Worker::~Worker() = default;
 
 void Worker::set_time(Time now, uint64_t wall_clock, Duration elapsed_time) {
+  state_->schedule.prefetch_replicas();
   state_->services.clock.now = now;
   state_->services.clock.elapsed_time = elapsed_time;
   state_->services.clock.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
