@@ -22,6 +22,9 @@ Topology parse_routing(const json& object) {
   Topology routing;
   routing.shards.resize(object.at("shard_count").get<uint16_t>());
   if (routing.shards.empty()) throw std::runtime_error("shard_count is 0");
+  if (object.contains("splits") && (!decode(read_hex(object, "splits"), routing.splits) ||
+                                    !routing.splits.is_valid(routing.shards.size())))
+    throw std::runtime_error("splits is malformed");
   for (const json& entry : object.at("routes")) {
     const auto shards = entry.at("shards").get<std::vector<uint16_t>>();
     if (shards.empty() || std::ranges::max(shards) >= routing.shards.size())
@@ -64,6 +67,7 @@ void write_progress_file(const std::filesystem::path& path, const ImportProgress
                        {"overwrites", progress.overwrites},
                        {"shard_count", progress.routing.shards.size()},
                        {"routes", routes},
+                       {"splits", absl::BytesToHexString(encode(progress.routing.splits))},
                        {"batch_count", progress.confirmed.batch_count},
                        {"id_partition", absl::BytesToHexString(progress.confirmed.id_partition)},
                        {"token", absl::BytesToHexString(progress.confirmed.token)}};

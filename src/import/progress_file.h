@@ -21,7 +21,7 @@ struct ImportProgress {
   std::string import_id;
   InputSummary input;
   bool overwrites = false;
-  // Groups the rows into batches. It has only routes and a shard count, which may be outdated.
+  // Groups the rows into batches. It has only routes, splits and a shard count, which may be outdated.
   Topology routing;
   ConfirmedPrefix confirmed;
 };

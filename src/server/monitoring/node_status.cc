@@ -77,7 +77,7 @@ void add_replicas(std::span<const WorkerStatus> workers, v1::NodeStatus& status)
 void add_shard_views(const NodeRuntime& runtime, std::span<const WorkerStatus> workers,
                      v1::NodeStatus& status) {
   const Topology topology = *runtime.get_current_topology();
-  for (size_t shard = 0; shard < topology.shards.size() && !workers.empty(); ++shard) {
+  for (size_t shard = 0; !workers.empty() && shard < workers[0].shards.size(); ++shard) {
     const ShardView& source = workers[runtime.get_worker_index(static_cast<ShardId>(shard))].shards[shard];
     v1::ShardView& view = *status.add_shards();
     view.set_shard(static_cast<uint32_t>(shard));

@@ -198,7 +198,13 @@ absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses(D
   std::vector<WorkerStatus> statuses =
       query_workers<WorkerStatus>(workers_, read_monotonic_clock() + timeout, state_,
                                   [](const Worker& worker) { return worker.get_status(); });
-  if (statuses.size() == workers_.size()) return statuses;
+  if (statuses.size() == workers_.size()) {
+    // The workers learn of a split one after the other.
+    size_t shard_count = kMaxShardCount;
+    for (const WorkerStatus& status : statuses) shard_count = std::min(shard_count, status.shards.size());
+    for (WorkerStatus& status : statuses) status.shards.resize(shard_count);
+    return statuses;
+  }
   if (state_ == NodeState::kStopped) return std::vector<WorkerStatus>();
   return absl::UnavailableError(
       fmt::format("only {} of {} workers reported their status", statuses.size(), workers_.size()));
