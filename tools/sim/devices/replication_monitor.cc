@@ -95,6 +95,8 @@ void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_vie
 
 void ReplicationMonitor::check_release(NodeId node, ShardId shard, const LogEnd& log_end,
                                        const LogEnd& bound) const {
+  // The fork of its parent replaces an empty replica of a child, which has acknowledged no epoch.
+  if (log_end.index == 0 && topology_.splits.find_split(shard) != nullptr) return;
   const ShardRecord& record = shards_[shard];
   const auto is_release = [&](const auto& entry) {
     const auto& [position, membership] = entry;
