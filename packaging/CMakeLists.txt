@@ -6,6 +6,7 @@ install(DIRECTORY ../docs DESTINATION ${documentation_directory})
 install(DIRECTORY ../proto/tideline DESTINATION share/tideline/proto)
 install(FILES tideline@.service tideline-archiver@.service DESTINATION lib/systemd/system)
 install(FILES 60-tideline.conf DESTINATION lib/sysctl.d)
+install(FILES alerts.yml DESTINATION share/tideline)
 
 set(sample_config ${CMAKE_CURRENT_BINARY_DIR}/cluster.toml)
 install(CODE "execute_process(COMMAND \"$<TARGET_FILE:tideline>\" sample-config --cluster-id example

@@ -22,6 +22,7 @@ endfunction()
 
 add_proto_library(tideline_proto tideline/v1/tideline tideline/v1/feed)
 add_proto_library(tideline_health_proto grpc/health/v1/health)
+add_proto_library(tideline_diagnostics_proto tideline/v1/diagnostics)
 add_proto_library(tideline_replica_proto tideline/v1/replica)
 add_proto_library(tideline_topology_proto tideline/v1/topology)
 add_proto_library(tideline_retention_proto tideline/v1/retention)

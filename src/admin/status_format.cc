@@ -9,6 +9,7 @@
 
 #include "admin/move_status.h"
 #include "admin/node_versions.h"
+#include "admin/text_table.h"
 #include "model/topology_change.h"
 
 namespace tideline {
@@ -31,26 +32,6 @@ std::string get_state_name(const NodeReport& node) {
     return node.is_drained ? "drained" : "draining";
   return node.status ? absl::AsciiStrToLower(v1::NodeStatus::State_Name(node.status->state()))
                      : "unreachable";
-}
-
-// The first `text_column_count` columns are aligned left, and the others right.
-std::string format_table(const std::vector<Row>& rows, size_t text_column_count) {
-  std::vector<size_t> widths(rows[0].size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].size());
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      const std::string cell = absl::CEscape(row[column]);
-      text += column < text_column_count ? fmt::format("{:<{}}  ", cell, widths[column])
-                                         : fmt::format("{:>{}}  ", cell, widths[column]);
-    }
-    absl::StripTrailingAsciiWhitespace(&text);
-    text += '\n';
-  }
-  return text;
 }
 
 Row make_node_row(const NodeReport& node) {

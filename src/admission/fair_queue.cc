@@ -70,6 +70,7 @@ void FairQueue::start_sends() {
       flow.delay_cause = cause;
       continue;
     }
+    consumer_.record_wait(flow.id.shard, send.message, send.arrival);
     remaining_cost_ -= send.cost;
     groups_[flow.id.is_taken_over].cost_growth -= send.cost;
     virtual_time_ = std::max(virtual_time_, flow.virtual_deadline);
@@ -111,6 +112,7 @@ Time FairQueue::finish_iteration(Time now) {
   for (Flow* flow : waiting_flows_) {
     for (; !flow->sends.empty() && now - flow->sends.front().arrival >= limits_.timeout;
          flow->sends.pop_front()) {
+      consumer_.record_wait(flow->id.shard, flow->sends.front().message, flow->sends.front().arrival);
       consumer_.refuse_send(flow->sends.front().message, flow->delay_cause);
       release_send(*flow, flow->sends.front());
     }

@@ -72,6 +72,8 @@ class SendConsumer {
   // Starts the send and returns Cause::kNone, or returns what `shard` lacks for it.
   virtual Cause try_start_send(ShardId shard, std::string_view message) = 0;
   virtual void refuse_send(std::string_view message, Cause cause) = 0;
+  // A send that has waited since `arrival` has just started, or is about to be refused for that.
+  virtual void record_wait(ShardId /*shard*/, std::string_view /*message*/, Time /*arrival*/) {}
 };
 
 class FairQueue {

@@ -19,6 +19,8 @@ void add_placement_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 // status, move-leader, compare-replicas
 void add_admin_commands(CLI::App& app);
+// top, locate
+void add_diagnostics_commands(CLI::App& app);
 // put, get, scan, add, transfer and the other single transactions
 void add_data_commands(CLI::App& app);
 // execute

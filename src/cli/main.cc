@@ -21,6 +21,7 @@ int run_program(int argc, char** argv) {
   add_deletion_commands(app);
   add_retention_commands(app);
   add_feed_command(app);
+  add_diagnostics_commands(app);
   add_admin_commands(app);
   add_topology_commands(app);
   add_placement_commands(app);

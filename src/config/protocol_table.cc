@@ -25,6 +25,7 @@ constexpr Option<Duration> kDurationOptions[] = {
     {"leader_probation", &ProtocolOptions::leader_probation, 10ms, 1h},
     {"lock_timeout", &ProtocolOptions::lock_timeout, 10ms, 1h},
     {"send_timeout", &ProtocolOptions::send_timeout, 10ms, 1h},
+    {"slow_request_threshold", &ProtocolOptions::slow_request_threshold, 10ms, 1h},
 };
 constexpr Option<uint64_t> kCountOptions[] = {
     {"attempt_expiry_epochs", &ProtocolOptions::attempt_expiry_epochs, 100, 100'000'000},

@@ -35,7 +35,9 @@ Gateway::Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& res
       host_(host),
       worker_index_(worker_index),
       first_id_(random_bits >> 9),
-      result_pool_(result_pool) {}
+      result_pool_(result_pool) {
+  if (host.logs_waits()) context.reporter.enable_wait_reports();
+}
 
 Gateway::Send& Gateway::create_send(ClientTag tag) {
   auto created = std::make_unique<Send>();
@@ -55,6 +57,7 @@ Gateway::Send& Gateway::create_successor(Send& send) {
   successor.start_timestamp = send.start_timestamp;
   successor.deadline = send.deadline;
   successor.is_successor = true;
+  successor.waits = std::move(send.waits);
   successor_deadlines_.emplace(successor.deadline, successor.id);
   return successor;
 }
@@ -190,6 +193,8 @@ void Gateway::handle_report(const Report& report) {
     return;
   }
   send.is_decided = true;
+  send.decision_time = context_.clock.now;
+  send.awaited_shard = send.origin;
   send.answer = report.answer;
   if (!verdict.results.empty()) send.results = verdict.results;
   if (has_large_results) result_pool_.add_bytes(send.origin, send.results.size());
@@ -199,6 +204,10 @@ void Gateway::handle_report(const Report& report) {
     proof_deadlines_.push_back({context_.get_attempt_deadline(send.origin), send.id});
   }
   watch_dependencies(send);
+}
+
+void Gateway::handle_wait_report(const WaitReport& report) {
+  if (Send* send = find_send(report.send_id)) add_reported_wait(send->waits, report.wait);
 }
 
 void Gateway::handle_lock_proof(const LockProof& proof) {
@@ -251,8 +260,25 @@ void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
   context_.counters.count_answer(answer.verdict);
+  // The front end adds its queues and resends, so the request may be slow although this send is not.
+  const Duration threshold = context_.options.slow_request_threshold;
+  const Duration min_duration =
+      answer.verdict.outcome == Outcome::kAborted ? threshold / 4 : threshold * 3 / 4;
+  const Time start_time = send.deadline - context_.options.send_timeout;
+  if (send.waits != nullptr || context_.clock.now - start_time >= min_duration)
+    report_waits(send, start_time);
   host_.send_answer(send.tag, answer);
   erase_send(send);
+}
+
+void Gateway::report_waits(const Send& send, Time start_time) {
+  const Time now = context_.clock.now;
+  const SendExplainer::FinishedSend finished{.origin = send.origin,
+                                             .start_time = start_time,
+                                             .decision_time = send.is_decided ? send.decision_time : now,
+                                             .end_time = now,
+                                             .awaited_shard = send.awaited_shard};
+  host_.report_waits(send.tag, explainer_.explain_send(finished, send.waits ? *send.waits : WaitList()));
 }
 
 void Gateway::erase_send(Send& send) {
@@ -274,6 +300,7 @@ void Gateway::on_successor(ShardId shard) {
 }
 
 void Gateway::on_new_term(ShardId shard, bool follows_handover) {
+  explainer_.record_new_term(shard, context_.clock.now);
   if (!follows_handover) on_successor(shard);
   // A send that was held or forwarded during the change needs time to reach the new leader and its decider.
   const Duration grace_period = 2 * context_.cluster_view.get_max_normal_round_trip() +

@@ -15,6 +15,7 @@
 #include "model/transaction.h"
 #include "protocol/commit/context.h"
 #include "protocol/commit/lock_proofs.h"
+#include "protocol/commit/send_waits.h"
 
 namespace tideline {
 
@@ -29,6 +30,7 @@ class Gateway final : public LocalGateway {
   // See Worker::cancel_reads.
   void cancel_reads(std::span<const uint64_t> requests);
   void handle_report(const Report& report) override;
+  void handle_wait_report(const WaitReport& report) override;
   void prefetch_send(uint64_t id, PrefetchStage stage) const override;
   void handle_lock_proof(const LockProof& proof);
   // Handles a ReturnedSubmit.
@@ -69,12 +71,16 @@ class Gateway final : public LocalGateway {
     std::optional<uint64_t> provisional_verdict_hash;
     uint64_t start_timestamp = 0;
     Time deadline;
+    // Set if is_decided.
+    Time decision_time;
     Answer answer;
     std::string results;
     // The encoded Submit of a ReturnedSubmit, or null.
     std::unique_ptr<std::string> returned_submit;
     // Null unless it is a cross-shard read.
     std::unique_ptr<LockProofs> proofs;
+    // Null until a WaitReport arrives.
+    std::unique_ptr<WaitList> waits;
   };
   // Sends to `origin` with ids below end_id are unknown unless they are decided by `deadline`.
   struct TermChange {
@@ -98,6 +104,7 @@ class Gateway final : public LocalGateway {
   void settle_send(Send& send, Durability durability);
   void abort_if_prepare_is_lost(Send& send);
   void finish_send(Send& send, Answer answer);
+  void report_waits(const Send& send, Time start_time);
   void erase_send(Send& send);
 
   const CommitContext& context_;
@@ -114,6 +121,7 @@ class Gateway final : public LocalGateway {
   uint64_t pending_count_ = 0;
   MemoryPool& result_pool_;
   std::vector<TermChange> term_changes_;
+  SendExplainer explainer_;
   uint64_t checked_table_count_ = 0;
 };
 

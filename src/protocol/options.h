@@ -37,6 +37,8 @@ struct ProtocolOptions {
   size_t get_max_stalled_bytes() const {
     return std::min(max_unconfirmed_bytes / 4, memory_limits.guaranteed_replica_bytes / 2);
   }
+  // Leaders do not tell the gateway about a shorter wait.
+  Duration get_min_reported_wait() const { return slow_request_threshold / 4; }
 
   SchedulingRules scheduling;
 
@@ -54,6 +56,8 @@ struct ProtocolOptions {
   Duration lock_timeout = std::chrono::seconds(5);
   // A gateway answers kUnknown after this long.
   Duration send_timeout = std::chrono::seconds(15);
+  // A node logs the requests that take this long.
+  Duration slow_request_threshold = std::chrono::milliseconds(500);
   // How far ahead of its decider's last known epoch an attempt expires.
   uint64_t attempt_expiry_epochs = 10'000;
 

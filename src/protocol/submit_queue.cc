@@ -47,6 +47,12 @@ void SubmitQueue::refuse_send(std::string_view message, Cause cause) {
   context_.outbox.report_abort(decode_submit(message).send, cause);
 }
 
+void SubmitQueue::record_wait(ShardId shard, std::string_view message, Time arrival) {
+  // Most waits are too short to be worth the decoding.
+  if (context_.clock.now - arrival >= context_.options.get_min_reported_wait())
+    context_.report_wait_since(arrival, decode_submit(message).send, WaitCause::kQueue, shard);
+}
+
 void SubmitQueue::cancel_sends(NodeId gateway, const CancelledSends& cancelled) {
   const auto is_cancelled = [&](const SendAddress& send) { return cancelled.contains_send(gateway, send); };
   queue_.cancel_sends(gateway,

@@ -32,6 +32,7 @@ class SubmitQueue final : private SendConsumer {
   Cause try_start_submit(ShardId origin, const Submit& submit, std::string_view fields);
   Cause try_start_send(ShardId shard, std::string_view message) override;
   void refuse_send(std::string_view message, Cause cause) override;
+  void record_wait(ShardId shard, std::string_view message, Time arrival) override;
 
   const CommitContext& context_;
   const std::vector<Replica*>& replicas_by_shard_;

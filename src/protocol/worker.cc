@@ -498,6 +498,11 @@ class Worker::State {
     return true;
   }
 
+  bool route_message(NodeId /*sender*/, const WaitReport& report) {
+    gateway.handle_wait_report(report);
+    return true;
+  }
+
   bool route_message(NodeId /*sender*/, const LockProof& proof) {
     gateway.handle_lock_proof(proof);
     return true;

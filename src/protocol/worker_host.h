@@ -10,6 +10,7 @@
 #include "base/shared_packet.h"
 #include "model/answer.h"
 #include "model/ids.h"
+#include "model/wait.h"
 #include "ports/network.h"
 
 namespace tideline {
@@ -40,6 +41,10 @@ class WorkerHost {
   }
   // The bytes of `answer` are valid only during the call.
   virtual void send_answer(ClientTag tag, const Answer& answer) = 0;
+  // Without it, the worker's leaders send no WaitReport.
+  virtual bool logs_waits() const { return false; }
+  // Directly precedes the final answer of a send that may be slow.
+  virtual void report_waits(ClientTag /*tag*/, const WaitList& /*waits*/) {}
   // Reports a rare event of one replica, such as "became leader", for the operator's log.
   virtual void report_event(ShardId shard, Term term, std::string_view event) = 0;
   // A peer has switched to `version`. Returns once the node's disk records it, since the worker may then

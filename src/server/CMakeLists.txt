@@ -4,6 +4,7 @@ add_component(server tideline_config tideline_controller tideline_net tideline_p
               tideline_proto tideline_health_proto tideline_replica_proto tideline_topology_proto
               tideline_retention_proto
               gRPC::grpc++_reflection prometheus-cpp::core spdlog::spdlog)
+target_link_libraries(tideline_server PUBLIC tideline_diagnostics_proto)
 target_compile_definitions(tideline_server PRIVATE TIDELINE_VERSION="${PROJECT_VERSION}")
 
 # Batches are allocated on one thread and freed on another, which glibc's allocator handles poorly.

@@ -92,6 +92,7 @@ struct TestExecutor::TestPiece final : Piece {
     state.summary = "aborted";
     state.abort_cause = abort.cause;
   }
+  void on_long_wait(const Wait& wait) override { state.long_waits.push_back(wait); }
 
   TestExecutor& owner;
   PieceState& state;

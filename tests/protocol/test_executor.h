@@ -45,6 +45,7 @@ struct PieceState {
   // The overlay had keys during the evaluation.
   bool had_keys = false;
   uint64_t effect_hash = 0;
+  std::vector<Wait> long_waits;
 
   std::string effect_bytes;
   EffectList effects;

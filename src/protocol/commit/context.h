@@ -28,6 +28,11 @@ struct CommitContext {
     clock.highest_stamp_clock = std::max(clock.highest_stamp_clock, stamp_clock);
     outbox.pass_on_stamp(stamp_clock);
   }
+  // Tells the gateway of `send` that it has waited on `shard` since `start_time`, unless that was brief.
+  void report_wait_since(Time start_time, const SendAddress& send, WaitCause cause, ShardId shard) const {
+    if (const Duration duration = clock.now - start_time; duration >= options.get_min_reported_wait())
+      reporter.report_wait(send, shard, {cause, static_cast<uint64_t>(duration.count())});
+  }
 
   const Topology& topology;
   const ProtocolOptions& options;

@@ -32,6 +32,9 @@ struct Decider::DeciderPiece final : Piece, Recycled<DeciderPiece> {
     if (cause != Cause::kNone) return on_aborted({cause});
     owner.decide_attempt(*pending, *this, evaluation);
   }
+  void on_long_wait(const Wait& wait) override {
+    owner.context_.reporter.report_wait(send, owner.builder_.get_shard(), wait);
+  }
   void on_aborted(const PieceAbort& abort) override {
     PendingAttempt* pending = owner.attempts_.find_object(id);
     if (pending == nullptr) return;

@@ -68,6 +68,14 @@ void OpenAttempts::report_abort(const Attempt& attempt, const PieceAbort& abort)
   if (retry->start_time >= retry->progress.deadline)
     return context_.outbox.report_abort(attempt.send, abort.cause);
   ++context_.counters.retried_attempts;
+  const Time arrival_time = retry->progress.deadline - context_.options.lock_timeout;
+  if (const Duration delay = retry->start_time - arrival_time;
+      delay >= context_.options.get_min_reported_wait()) {
+    context_.reporter.report_wait(attempt.send, shard_,
+                                  {.cause = WaitCause::kRetry,
+                                   .duration_us = static_cast<uint64_t>(delay.count()),
+                                   .repeat_count = retry->progress.attempt_count});
+  }
   queue_retry(std::move(*retry));
 }
 

@@ -27,6 +27,11 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
     owner.context_.router.hold_message(child, get_envelope(), std::string(get_fields()));
   }
   void on_postponed(const Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
+  void on_long_wait(const Wait& wait) override {
+    // OpenAttempts has reported the backoff of a retry.
+    if (wait.cause != WaitCause::kSchedule || progress.attempt_count == 0)
+      owner.context_.reporter.report_wait(send, owner.shard_, wait);
+  }
   // If the record that closes an earlier attempt is lost, the next leader reports that attempt as aborted,
   // and so does the gateway if its prepare is lost. Both are true of the send only if all attempts are in one
   // term. So the gateway repeats it instead, as another send.
@@ -303,6 +308,7 @@ bool Origin::hold_if_unavailable(OriginPiece& piece) {
                                   now + kLeaderPollInterval});
     }
   } else {
+    context_.reporter.report_wait(piece.send, unavailable->shard, {.cause = WaitCause::kElection});
     context_.router.hold_message(unavailable->shard, piece.get_envelope(), std::string(piece.get_fields()));
   }
   return true;

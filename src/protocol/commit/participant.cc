@@ -17,6 +17,9 @@ struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
     if (cause != Cause::kNone) return on_aborted({cause});
     owner.send_vote(*this, evaluation);
   }
+  void on_long_wait(const Wait& wait) override {
+    owner.context_.reporter.report_wait(send, owner.shard_, wait);
+  }
   void on_aborted(const PieceAbort& abort) override { owner.vote_to_abort(attempt, abort); }
 
   Participant& owner;
@@ -99,6 +102,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   vote.secondary_row_count = piece.content.secondary_row_count;
   if (lag_monitor_.is_lagging()) {
     prepared.withholds_messages = true;
+    prepared.withholding_start = context_.clock.now;
     prepared.dependencies.add_position(prepared.position);
     context_.tracker.watch_dependencies(prepared);
     withholding_.push_back(prepared);

@@ -20,7 +20,11 @@ class Participant {
  public:
   struct Prepared final : DurabilityWaiter, ListHook<Prepared>, ArenaAllocated<LockSet> {
     explicit Prepared(Participant& owner) : owner(owner), charge(owner.admission_) {}
-    void on_settled(Durability /*durability*/) override { owner.release_messages(*this); }
+    void on_settled(Durability /*durability*/) override {
+      owner.context_.report_wait_since(withholding_start, attempt.send, WaitCause::kReplication,
+                                       owner.shard_);
+      owner.release_messages(*this);
+    }
     const AttemptId& get_attempt_id() const { return attempt.id; }
 
     Participant& owner;
@@ -40,6 +44,7 @@ class Participant {
     // A lagging shard sends nothing about an attempt until its prepare is durable, so that its lag and its
     // rollbacks do not reach other shards' keys.
     bool withholds_messages = false;
+    Time withholding_start;
     std::vector<std::pair<Envelope, std::string>> withheld_messages;
   };
 

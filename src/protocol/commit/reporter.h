@@ -13,6 +13,7 @@ class LocalGateway {
  public:
   virtual ~LocalGateway() = default;
   virtual void handle_report(const Report& report) = 0;
+  virtual void handle_wait_report(const WaitReport& report) = 0;
   virtual void prefetch_send(uint64_t id, PrefetchStage stage) const = 0;
 };
 
@@ -34,6 +35,15 @@ class Reporter {
       outbox_.send_report(send, report);
     }
   }
+  // See WorkerHost::logs_waits.
+  void enable_wait_reports() { reports_waits_ = true; }
+  // It must precede the final report about `send`.
+  void report_wait(const SendAddress& send, ShardId shard, Wait wait) const {
+    if (!reports_waits_) return;
+    wait.shard = shard;
+    const WaitReport report{send.id, std::move(wait)};
+    is_local(send) ? local_gateway_->handle_wait_report(report) : outbox_.send_to_gateway(send, report);
+  }
   // Starts to load what a report about `send` will access.
   void prefetch_send(const SendAddress& send, PrefetchStage stage) const {
     if (is_local(send)) local_gateway_->prefetch_send(send.id, stage);
@@ -48,6 +58,7 @@ class Reporter {
   const NodeId node_;
   const uint16_t worker_index_;
   LocalGateway* local_gateway_ = nullptr;
+  bool reports_waits_ = false;
 };
 
 }  // namespace tideline

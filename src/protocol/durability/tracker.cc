@@ -137,6 +137,7 @@ void DurabilityTracker::enqueue_waiter(DurabilityWaiter& waiter) {
     return entry.index - shards_[entry.shard].watermark;
   };
   const Position& position = *std::ranges::max_element(waiter.dependencies, {}, get_distance);
+  waiter.awaited_shard = position.shard;
   ShardState& state = shards_[position.shard];
   if (!kIsEarlier({position.shard, state.term, state.watermark}, state.last_awaited))
     state.last_progress = now_;

@@ -42,6 +42,8 @@ class DurabilityWaiter : public ListHook<DurabilityWaiter> {
   virtual void on_settled(Durability durability) = 0;
 
   DependencyVector dependencies;
+  // The shard of the entry that it has waited for last.
+  ShardId awaited_shard = 0;
 };
 
 class DurabilityTracker {

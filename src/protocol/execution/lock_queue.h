@@ -62,6 +62,10 @@ struct WaitState final : SetHook, Recycled<WaitState> {
   Time wakeup_time;
   // What it waits for, which is reported if its deadline passes.
   Cause timeout_cause = Cause::kLockTimeout;
+  // These three serve the log of slow requests. `unreported_duration` adds up the waits for `wait_cause`.
+  Time wait_start;
+  WaitCause wait_cause = WaitCause::kOther;
+  Duration unreported_duration{0};
   // Set if it has released its scanned rows, and waits for an overdue holder of `blocker` that conflicts with
   // this mode. Its timer then does not start an evaluation, which would load the rows again.
   std::optional<LockMode> overdue_mode;

@@ -137,6 +137,8 @@ class Piece : public Waiter, public ListHook<Piece> {
   // The piece has a verdict, but must wait for its start time, an older piece or readers. It is evaluated
   // again later.
   virtual void on_postponed(const Evaluation& /*evaluation*/) {}
+  // The piece has waited for at least ProtocolOptions::get_min_reported_wait. `wait` lacks its shard.
+  virtual void on_long_wait(const Wait& /*wait*/) {}
   // False if the shard's next leader cannot take over the piece, which is then aborted.
   virtual bool can_forward() const { return true; }
 

@@ -10,6 +10,22 @@ constexpr Duration kDecisionSlack = std::chrono::milliseconds(100);
 // Another worker may release the overdraft permit, and does not wake this one.
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(1);
 
+WaitCause get_wait_cause(Cause timeout_cause) {
+  if (timeout_cause == Cause::kReadTimeout) return WaitCause::kDiskRead;
+  if (timeout_cause == Cause::kResultMemory) return WaitCause::kMemory;
+  return timeout_cause == Cause::kDependencyTimeout ? WaitCause::kDependency : WaitCause::kLock;
+}
+
+// Returns an empty name if the piece has several partitions, and waits for no key.
+std::string_view find_awaited_partition(const WaitState& state) {
+  if (state.blocker.get() != nullptr) return state.blocker->partition->get_name();
+  const auto& operations = state.piece.content.operations;
+  const bool has_one_partition =
+      !operations.empty() &&
+      std::ranges::adjacent_find(operations, std::not_equal_to(), &Operation::partition) == operations.end();
+  return has_one_partition ? operations[0].partition : "";
+}
+
 }  // namespace
 
 Scheduler::~Scheduler() { pieces_.clear_and_dispose(std::default_delete<Piece>()); }
@@ -62,6 +78,7 @@ void Scheduler::run_woken_pieces() {
     auto& piece = static_cast<Piece&>(batch.front());
     batch.pop_front();
     piece.wait_state_->unlink();
+    end_wait(*piece.wait_state_);
     run_piece(piece);
   }
 }
@@ -273,11 +290,24 @@ WaitState& Scheduler::begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_
   if (piece.wait_state_ == nullptr) piece.wait_state_ = std::make_unique<WaitState>(piece);
   WaitState& state = *piece.wait_state_;
   state.timeout_cause = timeout_cause;
+  state.wait_start = clock_.now;
+  const WaitCause cause =
+      clock_.now < piece.start_time_ ? WaitCause::kSchedule : get_wait_cause(timeout_cause);
+  if (std::exchange(state.wait_cause, cause) != cause) state.unreported_duration = {};
   state.abort_time = Time::max();
   state.overdue_mode.reset();
   state.wakeup_time = std::min(wakeup_time, piece.deadline_);
   timers_.insert(timers_.end(), state);
   return state;
+}
+
+void Scheduler::end_wait(WaitState& state) {
+  state.unreported_duration += clock_.now - state.wait_start;
+  if (state.unreported_duration < options_.get_min_reported_wait()) return;
+  const uint64_t duration_us = std::exchange(state.unreported_duration, {}).count();
+  state.piece.on_long_wait({.cause = state.wait_cause,
+                            .duration_us = duration_us,
+                            .partition = std::string(find_awaited_partition(state))});
 }
 
 void Scheduler::abort_on_conflict(Piece& piece, Time conflict_end) {
@@ -292,9 +322,11 @@ void Scheduler::run_timers() {
     WaitState& state = *timers_.begin();
     Piece& piece = state.piece;
     if (piece.deadline_ <= clock_.now) {
+      end_wait(state);
       piece.on_aborted({state.timeout_cause});
       destroy_piece(piece);
     } else if (state.abort_time <= clock_.now) {
+      end_wait(state);
       abort_on_conflict(piece, clock_.now);
     } else if (state.overdue_mode.has_value() &&
                get_overdue_time(*state.blocker->locks, *state.overdue_mode) <= clock_.now) {

@@ -88,6 +88,8 @@ class Scheduler {
   // A reader delays `piece`. Counts that once for each partition that the piece writes.
   void record_delay_by_reader(Piece& piece);
   WaitState& begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time);
+  // Passes the duration since begin_wait to the piece, once that adds up to a long wait.
+  void end_wait(WaitState& state);
   void abort_on_conflict(Piece& piece, Time conflict_end);
   void destroy_piece(Piece& piece);
 

@@ -9,6 +9,7 @@
 
 #include "admission/fair_queue.h"
 #include "model/answer.h"
+#include "model/wait.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/messages/schema.h"
 #include "protocol/messages/status.h"
@@ -271,8 +272,17 @@ struct ReturnedSubmit {
   TIDELINE_FIELDS(submit)
 };
 
+// From a leader to the gateway, for the log of slow requests. Nothing else depends on it.
+struct WaitReport {
+  static constexpr MessageSchema kSchema{79, Route::kGateway, Lane::kTransaction, Relay::kAllowed, kVersion5};
+
+  uint64_t send_id = 0;
+  Wait wait;
+  TIDELINE_FIELDS(send_id, wait)
+};
+
 using CommitMessages = MessageList<Submit, CancelledSends, PrepareRequest, DecideRequest, PrepareReply,
                                    DecisionQuery, Decision, Acknowledgement, HandoverAcknowledgement,
-                                   StampAnnouncement, Report, ReturnedSubmit, LockProof>;
+                                   StampAnnouncement, Report, ReturnedSubmit, LockProof, WaitReport>;
 
 }  // namespace tideline

@@ -83,6 +83,7 @@ class Call {
   const grpc::Status& refresh_access();
   // These implement the methods of AnswerSink.
   absl::Status check_permissions(const Transaction& transaction);
+  ClientName describe_client() const { return make_client_name(access_.caller, context_.peer()); }
   bool may_read_all_partitions() const { return access_.status.ok() && access_.may_read(""); }
 
   CallEnvironment& environment_;

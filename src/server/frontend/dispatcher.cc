@@ -52,7 +52,8 @@ InFlightLimit get_frontend_share(const NodeRuntime& runtime, InFlightLimit node_
   return {get_frontend_share(runtime, node_limit.send_count), get_frontend_share(runtime, node_limit.bytes)};
 }
 
-Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics)
+Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics,
+                       LoadRecorder& load_recorder)
     : runtime_(runtime),
       topology_(runtime.get_current_topology()),
       limits_(runtime.get_options().limits),
@@ -65,6 +66,8 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       token_codec_(runtime.get_config().cluster_id),
       parser_(token_codec_, runtime.get_topology().get_bucket_count()),
       encoder_(token_codec_, runtime.get_topology().get_bucket_count()),
+      load_sampler_(load_recorder, std::random_device{}()),
+      slow_request_threshold_(runtime.get_config().protocol.slow_request_threshold),
       open_batches_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
@@ -90,6 +93,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     if (decision == ReadPacer::Decision::kDefer && sink.defer_read(read_group, bytes)) return;
     if (cause == Cause::kNone && decision != ReadPacer::Decision::kStart) cause = Cause::kRequestMemory;
   }
+  if (load_sampler_.should_sample(now)) load_sampler_.record_sample(transaction, sink.get_client_name(), now);
   if (cause == Cause::kNone && has_results && sink.exceeds_buffer_share()) cause = Cause::kResultMemory;
   ShardList reserve_shards;
   if (cause == Cause::kNone && window_.is_full()) {
@@ -159,9 +163,10 @@ bool Dispatcher::may_resend(const PendingSend& send) const {
 bool Dispatcher::try_schedule_resend(uint32_t slot, const Answer& answer, Time now) {
   PendingSend& send = sends_[slot];
   if (!may_resend(send) || !resend_schedule_.try_schedule({slot, answer.verdict.cause, answer.age},
-                                                          ++send.abort_count, send.resend_deadline, now)) {
+                                                          send.resend_count + 1, send.resend_deadline, now)) {
     return false;
   }
+  ++send.resend_count;
   if (send.sink->accepts_provisional_answers()) {
     write_answer(send.tag, {.verdict = answer.verdict}, *send.sink);
   } else {
@@ -257,6 +262,10 @@ void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
   for (const uint32_t slot : batch.slots) prefetch_object(&sends_[slot]);
   const std::string_view answers = batch.answers.get_view();
   prefetch_bytes(answers.data(), std::min(answers.size(), kMaxPrefetchedAnswerBytes));
+  for (const auto& [slot, waits] : batch.waits) {
+    sends_[slot].has_waits = true;
+    slow_request_log_.add_waits(slot, waits);
+  }
   Decoder decoder(answers);
   for (const uint32_t slot : batch.slots) {
     Answer answer;
@@ -293,6 +302,8 @@ void Dispatcher::route_answer(uint32_t slot, Answer answer, Time now) {
     return;
   }
   statistics_.final_latency.record_latency(now - send.arrival);
+  if (now - send.arrival >= slow_request_threshold_) record_slow_request(slot, answer.verdict, now);
+  if (send.has_waits) slow_request_log_.erase_waits(slot);
   if (pacer != nullptr)
     pacer->remove_read(send.read_group, read_state, answer.verdict.cause, limits_.read_timeout_clock());
   window.remove_send(send.request_bytes, send.has_results);
@@ -306,6 +317,20 @@ void Dispatcher::route_answer(uint32_t slot, Answer answer, Time now) {
   send.sink = nullptr;
   send.request.reset();
   sends_.release_slot(slot);
+}
+
+void Dispatcher::record_slow_request(uint32_t slot, const Verdict& verdict, Time now) {
+  statistics_.slow_requests.add_amount(1);
+  if (!slow_request_log_.admit_line(now)) return;
+  const PendingSend& send = sends_[slot];
+  const bool has_copy =
+      send.request != nullptr && parser_.parse_transaction({send.request.get(), send.request_bytes}).ok();
+  slow_request_log_.log_request(slot, {.duration = now - send.arrival,
+                                       .verdict = verdict,
+                                       .client = send.sink->get_client_name(),
+                                       .origin = send.origin,
+                                       .resend_count = send.resend_count,
+                                       .transaction = has_copy ? &parser_.get_transaction() : nullptr});
 }
 
 void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& answer) {

@@ -15,6 +15,8 @@
 #include "server/frontend/reserve_window.h"
 #include "server/frontend/send_window.h"
 #include "server/monitoring/frontend_statistics.h"
+#include "server/monitoring/load_sampler.h"
+#include "server/monitoring/slow_request_log.h"
 #include "server/runtime/node_runtime.h"
 
 namespace tideline {
@@ -25,6 +27,7 @@ class AnswerSink {
   virtual ~AnswerSink() = default;
 
   virtual ClientId get_client_id() const = 0;
+  virtual ClientName get_client_name() const = 0;
   // Fails with PermissionDenied and the cause, which it logs.
   virtual absl::Status authorize_transaction(const Transaction& transaction) = 0;
   // False if the caller may not read the results of other requests, whose partitions are not stored.
@@ -46,7 +49,8 @@ class AnswerSink {
 
 class Dispatcher {
  public:
-  Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics);
+  Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendStatistics& statistics,
+             LoadRecorder& load_recorder);
 
   // Gives the serialized v1::Transaction `bytes` exactly one final answer, possibly before it returns,
   // unless `sink` defers it.
@@ -88,7 +92,7 @@ class Dispatcher {
     Time resend_deadline;
     std::unique_ptr<char[]> request;  // NOLINT(modernize-avoid-c-arrays)
     uint32_t request_bytes = 0;
-    uint32_t abort_count = 0;
+    uint32_t resend_count = 0;
     // Set if it has results and its sink has a ReadPacer.
     ReadGroupId read_group = 0;
     ShardId origin = 0;
@@ -103,6 +107,8 @@ class Dispatcher {
     bool has_retained_results : 1 = false;
     // It counts in reserve_ instead of window_.
     bool is_in_reserve : 1 = false;
+    // slow_request_log_ has waits of it.
+    bool has_waits : 1 = false;
     PageKind page_kind = PageKind::kNone;
 
     bool is_large() const { return request_bytes > kMaxSmallRequestBytes; }
@@ -121,6 +127,7 @@ class Dispatcher {
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
   void route_answer(uint32_t slot, Answer answer, Time now);
+  void record_slow_request(uint32_t slot, const Verdict& verdict, Time now);
   void write_bounded_answer(const PendingSend& send, const Answer& answer);
   void count_failure(const Verdict& verdict);
   void write_answer(uint64_t tag, const Answer& answer, AnswerSink& sink, AnswerForm form = {});
@@ -144,6 +151,9 @@ class Dispatcher {
   // Indexed by SendHeader::slot.
   rpc::SlotRing<PendingSend> sends_;
   ResendSchedule resend_schedule_{std::random_device{}()};
+  LoadSampler load_sampler_;
+  SlowRequestLog slow_request_log_;
+  const Duration slow_request_threshold_;
   // Indexed by worker.
   std::vector<SendBatch> open_batches_;
   std::vector<AnswerBatch> answer_batches_;

@@ -10,6 +10,7 @@
 #include "server/frontend/reflection_limit.h"
 #include "server/frontend/replica_service.h"
 #include "server/frontend/retention_service.h"
+#include "server/monitoring/diagnostics_service.h"
 #include "server/runtime/memory_plan.h"
 #include "server/topology/topology_service.h"
 
@@ -91,6 +92,8 @@ absl::Status Frontend::start_serving() {
   builder.RegisterService(topology_service_.get());
   retention_service_ = make_retention_service(runtime_, services_.authorizer);
   builder.RegisterService(retention_service_.get());
+  diagnostics_service_ = make_diagnostics_service(monitor_, services_.authorizer);
+  builder.RegisterService(diagnostics_service_.get());
   while (queues_.size() < statistics.size()) queues_.push_back(builder.AddCompletionQueue());
   server_ = builder.BuildAndStart();
   if (server_ == nullptr)

@@ -32,6 +32,7 @@ class Frontend {
   FrontendServices services_;
   AdminService admin_service_;
   std::unique_ptr<FeedDirectory> feed_directory_;
+  std::unique_ptr<grpc::Service> diagnostics_service_;
   std::unique_ptr<grpc::Service> replica_service_;
   std::unique_ptr<grpc::Service> topology_service_;
   std::unique_ptr<grpc::Service> retention_service_;

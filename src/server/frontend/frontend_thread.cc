@@ -26,7 +26,8 @@ FrontendThread::FrontendThread(NodeRuntime& runtime, FrontendServices& services,
                    .services = services,
                    .queue = queue,
                    .statistics = statistics,
-                   .dispatcher = Dispatcher(runtime, index, statistics),
+                   .dispatcher =
+                       Dispatcher(runtime, index, statistics, services.monitor->get_load_recorder()),
                    .unary_window =
                        SendWindow(get_frontend_share(runtime, runtime.get_options().limits.unary_in_flight))},
       answer_queue_(runtime.get_answer_queue(index)) {

@@ -200,6 +200,7 @@ class StreamCall final : public Call, private AnswerSink {
   }
 
   ClientId get_client_id() const override { return client_id_; }
+  ClientName get_client_name() const override { return describe_client(); }
   absl::Status authorize_transaction(const Transaction& transaction) override {
     return check_permissions(transaction);
   }

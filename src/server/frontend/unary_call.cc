@@ -93,6 +93,7 @@ class UnaryCall final : public Call, private AnswerSink {
   ClientId get_client_id() const override {
     return static_cast<ClientId>(std::hash<std::string>()(context_.peer()));
   }
+  ClientName get_client_name() const override { return describe_client(); }
   absl::Status authorize_transaction(const Transaction& transaction) override {
     return check_permissions(transaction);
   }

@@ -18,6 +18,7 @@ namespace tideline {
   X(denied_requests, "Transactions that the access rules denied")                           \
   X(admission_refusals, "Sends that the front end refused because the node was overloaded") \
   X(dropped_results, "Answers whose results were dropped because the buffers were full")    \
+  X(slow_requests, "Transactions that took at least slow_request_threshold")                \
   X(write_timeouts, "Calls cancelled because the client did not read its answers")
 
 // With a single writer, an update needs no atomic read-modify-write instruction.

@@ -11,6 +11,7 @@
 
 #include "server/monitoring/disk_space_monitor.h"
 #include "server/monitoring/frontend_statistics.h"
+#include "server/monitoring/load_sampler.h"
 #include "server/runtime/node_runtime.h"
 #include "tideline/v1/tideline.pb.h"
 
@@ -33,6 +34,7 @@ class NodeMonitor {
   std::span<const FrontendStatistics> get_frontends() const { return frontends_; }
   ConnectionStatistics& get_connections() { return connections_; }
   const ConnectionStatistics& get_connections() const { return connections_; }
+  LoadRecorder& get_load_recorder() { return load_recorder_; }
   // Requires start_monitoring.
   const DiskSpaceMonitor& get_disk_monitor() const { return *disk_monitor_; }
   v1::NodeStatus::Outage get_outage() const { return outage_; }
@@ -59,6 +61,7 @@ class NodeMonitor {
   NodeRuntime& runtime_;
   std::vector<FrontendStatistics> frontends_;
   ConnectionStatistics connections_;
+  LoadRecorder load_recorder_;
   std::atomic<std::chrono::seconds> certificate_expiry_ = kNoExpiry;
   std::atomic<v1::NodeStatus::Outage> outage_ = v1::NodeStatus::NO_OUTAGE;
   std::atomic<bool> has_caught_up_ = false;

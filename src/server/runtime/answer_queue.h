@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/byte_buffer.h"
+#include "model/wait.h"
 
 namespace tideline {
 
@@ -18,6 +19,8 @@ struct AnswerBatch {
   ByteBuffer answers;
   // The answers that the QueuedResultLimit has refused since the previous batch.
   uint32_t dropped_result_count = 0;
+  // The slots and waits of the slow sends among the answers.
+  std::vector<std::pair<uint32_t, WaitList>> waits;
 };
 
 // All methods are thread-safe.

@@ -170,6 +170,7 @@ void WorkerDriver::publish_outputs() {
     sink_.send_to_frontend(static_cast<uint16_t>(index), is_large ? std::exchange(batch, {}) : batch);
     batch.slots.clear();
     batch.answers.clear();
+    batch.waits.clear();
     batch.dropped_result_count = 0;
   }
 }
@@ -205,6 +206,10 @@ void WorkerDriver::send_answer(ClientTag tag, const Answer& answer) {
   // The next answer would copy a large one to grow the batch.
   if (answer.verdict.results.size() > kMaxCopiedAnswerBytes)
     sink_.send_to_frontend(frontend_index, std::exchange(batch, {}));
+}
+
+void WorkerDriver::report_waits(ClientTag tag, const WaitList& waits) {
+  answer_batches_[tag.request >> 32].waits.emplace_back(static_cast<uint32_t>(tag.request), waits);
 }
 
 void WorkerDriver::report_event(ShardId shard, Term term, std::string_view event) {

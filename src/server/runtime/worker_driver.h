@@ -76,6 +76,8 @@ class WorkerDriver final : private WorkerHost {
                          const std::shared_ptr<const SharedPacket>& packet) override;
   void send_state_packet(std::span<const NodeId> receivers, std::string_view packet) override;
   void send_answer(ClientTag tag, const Answer& answer) override;
+  bool logs_waits() const override { return true; }
+  void report_waits(ClientTag tag, const WaitList& waits) override;
   void report_event(ShardId shard, Term term, std::string_view event) override;
   void save_cluster_version(ClusterVersion version) override;
   void create_replica(ShardId shard) override;
