@@ -24,3 +24,9 @@ Each cut table made the tracker visit 256 buckets of every shard, and each annou
 were quadratic in the shard count. Tables that arrive together now share one pass over the shards that have waiters, and a worker
 acknowledges for all its leaders in one message. The p99 of unaffected deposits after a crash fell from about 500 ms to 99 ms, with one
 election per shard. Most of the remaining start time was the directory syncs of `init`, which now run for all nodes at once.
+
+## Pauses with the heartbeat's period
+
+`node-starved` pauses a node for 90 ms of every 100. At 250,000 a second it kept its shards, and 1.25 million of 11.2 million requests were not confirmed. The delay was sampled only at heartbeats, which have the same
+period, so it depended on the phase: in the simulator three of five phases went unnoticed. A sample is now the worst delay of any timer in the interval. That alone was not enough, since a worker that waits for input
+has no timer, so one that has just sealed an epoch also sets a timer for a quarter of the interval.

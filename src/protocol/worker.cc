@@ -154,7 +154,9 @@ class Worker::State {
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
   Time finish_iteration() {
+    services.heartbeat_delay.record_iteration(services.clock.now);
     services.clock.next_wakeup = Time::max();
+    const uint64_t sealed_epoch_count = services.counters.epochs_sealed;
     iteration_read_bytes_ = 0;
     read_server.begin_iteration();
     const bool is_heartbeat = services.clock.now >= next_heartbeat_;
@@ -190,7 +192,13 @@ class Worker::State {
     // turn, for one iteration that uses some of it.
     if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) schedule.rotate_leaders();
     schedule.finish_iteration();
-    return std::min(services.clock.next_wakeup, next_heartbeat_);
+    // A worker that leads a busy shard keeps a timer running, whose delay shows whether it lacks CPU time.
+    if (!is_heartbeat && services.counters.epochs_sealed != sealed_epoch_count)
+      delay_probe_time_ = services.clock.now + services.options.heartbeat_interval / 4;
+    services.clock.is_due(delay_probe_time_);
+    const Time next_wakeup = std::min(services.clock.next_wakeup, next_heartbeat_);
+    services.heartbeat_delay.set_deadline(std::max(next_wakeup, services.clock.now));
+    return next_wakeup;
   }
 
   WorkerServices services;
@@ -526,8 +534,7 @@ class Worker::State {
   void send_heartbeats() {
     // All workers of a node tick at the same times, so their packets share frames and wakeups.
     const Duration interval = services.options.heartbeat_interval;
-    // The limit keeps one long pause from counting as a slow worker.
-    services.heartbeat_delay.add_sample(std::min(services.clock.now - next_heartbeat_, interval));
+    services.heartbeat_delay.finish_interval(interval);
     next_heartbeat_ = services.clock.now + interval - services.clock.now.time_since_epoch() % interval;
     services.cluster_view.recompute_highest_clock();
     services.peer_health.update_nodes();
@@ -626,6 +633,7 @@ class Worker::State {
   // The packet that is being received came through a relay.
   bool is_relayed_ = false;
   Time next_heartbeat_;
+  Time delay_probe_time_;
   size_t arrived_piece_count_ = 0;
   uint64_t announced_stamp_clock_ = 0;
   // The results of background reads that this iteration has taken from the stores.

@@ -192,6 +192,20 @@ TEST_F(StarvedNodes, LeaderMovesToAFasterFollowerUntilItsNodeRecovers) {
   EXPECT_EQ(get_counters().elections, before.elections);
 }
 
+class PausesWithTheHeartbeatPeriod : public Availability, public testing::WithParamInterface<int> {};
+
+TEST_P(PausesWithTheHeartbeatPeriod, MoveTheLeaderOfABusyNodeWhateverTheirPhase) {
+  run_for(GetParam() * 1ms);
+  for (Duration start{0}; start < 5s; start += 100ms) {
+    schedule_task(start, [this] { get_node(kVirginia).set_paused(true); });
+    schedule_task(start + 90ms, [this] { get_node(kVirginia).set_paused(false); });
+  }
+  run_sends(1000, 5ms, [&](int) { return submit_transaction(kOregon, {make_add(virginia_wallet_, 1)}); });
+  EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, PausesWithTheHeartbeatPeriod, testing::Range(0, 100, 20));
+
 TEST_F(StarvedNodes, LeaderReturnsLessOftenToANodeThatIsSlowOnlyWhileItLeads) {
   const Counters before = get_counters();
   for (Duration elapsed{0}; elapsed < 120s; elapsed += 170ms) {

@@ -1,6 +1,9 @@
-// How late a worker's heartbeats run, which is high if it lacks CPU time. Leaders compare it with that of
-// their followers.
+// How late a worker's timers run at worst between two heartbeats, which is high if it lacks CPU time. Leaders
+// compare it with that of their followers.
 #pragma once
+
+#include <algorithm>
+#include <utility>
 
 #include "base/time.h"
 
@@ -17,12 +20,22 @@ class HeartbeatDelay {
     return delay > min_delay && delay > 8 * other_delay;
   }
 
-  void add_sample(Duration delay) { average_ += (delay - average_) / kAverageLength; }
+  // The heartbeats alone would miss pauses with their own period, such as those of a cgroup's CPU quota.
+  void record_iteration(Time now) {
+    if (now > deadline_) max_delay_ = std::max(max_delay_, now - deadline_);
+  }
+  void set_deadline(Time deadline) { deadline_ = deadline; }
+  // The limit of one `interval` keeps one long pause from counting as a slow worker.
+  void finish_interval(Duration interval) {
+    average_ += (std::min(std::exchange(max_delay_, Duration(0)), interval) - average_) / kAverageLength;
+  }
   Duration get_average() const { return average_; }
 
  private:
   static constexpr int kAverageLength = 16;
 
+  Time deadline_ = Time::max();
+  Duration max_delay_{0};
   Duration average_{0};
 };
 
