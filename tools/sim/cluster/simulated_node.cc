@@ -61,6 +61,8 @@ void SimulatedNode::start_process(const SiteWaiver& waiver) {
   cluster_.environment.print_trace("node {} starts", id_);
   // The machines of a node share its clocks.
   if (!has_other_machine()) clock_.reset_monotonic_time();
+  // A backup from before this node joined is an empty disk, since `init` never ran here.
+  if (!machine_->disk.topology && id_ >= cluster_.spec.get_first_topology().nodes.size()) machine_->disk = {};
   // `join` and `rebuild` get the topology from a peer.
   if (Disk& disk = machine_->disk; !disk.topology && !disk.replica_shards && disk.is_log_lost())
     disk.topology = cluster_.published_topology;
