@@ -67,17 +67,30 @@ std::optional<ClusterConfig> wait_for_placement_change(const ConnectionTarget& t
   return std::nullopt;
 }
 
-void run_backup(const BackupFlags& flags) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("tideline"));
-  spdlog::set_pattern("%n: %v");
-  const ConnectionTarget target = resolve_cluster(flags.connection);
-  archive::ReplicaClient client(fetch_cluster_config(*target.config, target.identity), target.identity);
+void take_backup(const BackupFlags& flags, const ClusterConfig& config, const std::string& identity) {
+  archive::ReplicaClient client(config, identity);
   archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
                            client.get_topology());
   const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
   fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_topology().shards.size(),
              archive::format_clock(clock), flags.archive.url,
              static_cast<double>(archive.get_written_bytes()) / (1 << 20));
+}
+
+void run_backup(const BackupFlags& flags) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("tideline"));
+  spdlog::set_pattern("%n: %v");
+  const ConnectionTarget target = resolve_cluster(flags.connection);
+  for (ClusterConfig config = fetch_cluster_config(*target.config, target.identity);;) {
+    try {
+      return take_backup(flags, config, target.identity);
+    } catch (const std::runtime_error&) {
+      // The next attempt reuses the tables that this one has written.
+      const ClusterConfig previous = std::exchange(config, fetch_cluster_config(config, target.identity));
+      if (has_same_placement(previous, config)) throw;
+      spdlog::warn("starting again, because shards have moved or split");
+    }
+  }
 }
 
 std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& config) {
@@ -88,8 +101,8 @@ std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& 
   return nodes;
 }
 
-// `wait_for_stop` gets null if the archiver does not serve the feed.
-void archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
+// `wait_for_stop` gets null if the archiver does not serve the feed. The result is that of run_archiver.
+bool archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
                      const std::function<void(archive::FeedServer*)>& wait_for_stop) {
   archive::ArchiverOptions options = flags.archiver;
   options.nodes = select_nodes(flags, client.get_config());
@@ -105,7 +118,8 @@ void archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
     feed_server.emplace(client, archive, node, flags.feed_port);
     log_event("serving the feed", {{"address", feed_server->get_address()}});
   }
-  run_archiver(client, archive, options, [&] { wait_for_stop(feed_server ? &*feed_server : nullptr); });
+  return run_archiver(client, archive, options,
+                      [&] { wait_for_stop(feed_server ? &*feed_server : nullptr); });
 }
 
 void run_archiver_process(const BackupFlags& flags) {
@@ -116,9 +130,10 @@ void run_archiver_process(const BackupFlags& flags) {
   const sigset_t signals = configure_signals();
   configure_process_logging("archiver");
   ConnectionTarget target = resolve_cluster(flags.connection);
+  bool has_all_bases = false;
   for (std::optional config = fetch_cluster_config(*target.config, target.identity); config;) {
     archive::ReplicaClient client(*config, target.identity);
-    archive_cluster(flags, client, [&](archive::FeedServer* feed_server) {
+    has_all_bases = archive_cluster(flags, client, [&](archive::FeedServer* feed_server) {
       const auto apply_rules = [&](const AccessRules& rules) {
         absl::Status status = feed_server == nullptr ? absl::OkStatus() : feed_server->reload_access(rules);
         if (status.ok()) target.config->access = rules;
@@ -130,6 +145,9 @@ void run_archiver_process(const BackupFlags& flags) {
     });
   }
   flush_logs();
+  if (!has_all_bases)
+    throw std::runtime_error(
+        "the archiver has stopped before each of its shards had a base, so nothing is restorable yet");
 }
 
 CLI::App& add_command(CLI::App& app, BackupFlags& flags, const std::string& name,

@@ -118,6 +118,19 @@ TEST_F(FeedTest, OnlyTheOrderedFeedWaitsForOtherShards) {
   EXPECT_EQ(assembler.get_memory_bytes(), 0);
 }
 
+TEST_F(FeedTest, PassesNoTransactionOfAChildThatItDoesNotRead) {
+  add_writes(0, make_commit(20), {make_add("a", 1)});
+  add_record(0, SplitRecord{.child = 3, .clock = 25});
+  add_writes(1, make_commit(30, 1), {make_add("b", 2)});
+  add_record(1, CommitRecord{.verdict = make_commit(30, 1), .participants = {3}});
+  add_writes(2, make_commit(31, 3), {make_add("c", 3)});
+  seal_all_epochs(40);
+  for (Stream* stream : {&ordered, &unordered}) {
+    EXPECT_THAT(stream->take_transactions(), ElementsAre(": a+1"));
+    EXPECT_EQ(stream->builder->get_cursor_clock(), 25);
+  }
+}
+
 TEST_F(FeedTest, WaitsForTheDeciderAndForEveryRecordOfAParticipant) {
   add_writes(1, make_commit(20), {make_add("c", 2)}, /*is_resolved=*/false);
   add_writes(1, make_commit(20), {make_add("b", 3)}, /*is_resolved=*/false);

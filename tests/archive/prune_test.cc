@@ -51,6 +51,25 @@ TEST_F(PruneTest, KeepsTheNewestBaseBeforeThePeriod) {
   EXPECT_THAT(archive.list_logs(0), SizeIs(2));
 }
 
+TEST_F(PruneTest, KeepsTheParentsBaseUntilTheChildHasOneBeforeThePeriod) {
+  archive.write_split({1, 0, get_clock(25h)});
+  archive.write_log({.name = {1, 2, 9, get_clock(12h)}});
+  archive.write_log({.name = {1, 10, 19, get_clock(0h)}});
+  BaseObject base{{1, 9, get_clock(12h)}, "node", {.index = 9}};
+  base.manifest.runs[kItemFamily] = {{make_table(1)}};
+  base.manifest.samples[kItemFamily].resize(1);
+  archive.write_base(base);
+  prune_after(0h, 15h);
+  EXPECT_THAT(Catalog::from_archive(archive).list_restorable_intervals(),
+              ElementsAre(ClockInterval{get_clock(30h) + 1, get_clock(0h)}));
+  prune_after(100h, 5h);
+  prune_after(200h, 5h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(1));
+  EXPECT_THAT(archive.list_logs(1), SizeIs(1));
+  EXPECT_TRUE(exists(get_table_file(1)));
+  EXPECT_FALSE(exists(get_table_file(2)));
+}
+
 TEST_F(PruneTest, KeepsTheNewestInstantHoweverOldItIs) {
   prune_after(1000h, 1h);
   prune_after(2000h, 1h);

@@ -3,6 +3,7 @@
 import subprocess
 import tomllib
 
+import pytest
 from archive_support import (
     CLUSTER_OPTIONS,
     PROGRAM,
@@ -27,21 +28,22 @@ def test_running_archivers_serve_the_feed_through_an_added_node(tmp_path):
         assert output.count('"stamp"') == 3
 
 
-def test_feed_fails_at_its_timeout_if_the_archive_is_unreadable(tmp_path):
+@pytest.mark.parametrize("unreadable_path", ["archive", "archive/log/0003"])
+def test_feed_fails_at_its_timeout_if_the_archive_is_unreadable(tmp_path, unreadable_path):
     archive = tmp_path / "archive"
     with run_cluster(tmp_path, "--archive", archive, *CLUSTER_OPTIONS) as cluster:
         cursor = cluster.run_command("add", "virginia/ann", "balance", "1", "--print-token", "--timeout=120")
         with connect_client(cluster) as client:
             send_payments(client, [0])
         wait_until(lambda: read_status(archive)["restorable"])
-        archive.rename(tmp_path / "moved")
-        archive.touch()
+        (tmp_path / unreadable_path).rename(tmp_path / "moved")
+        (tmp_path / unreadable_path).touch()
         options = ["--dir", cluster.directory, "--from", cursor.strip(), "--until=now", "--timeout=3"]
         process = subprocess.run([PROGRAM, "feed", *options], capture_output=True, text=True, timeout=120)
         assert process.returncode != 0 and "unavailable" in process.stderr
 
 
-def test_archiver_warns_if_it_stops_before_its_first_base(tmp_path):
+def test_archiver_fails_if_it_stops_before_its_first_base(tmp_path):
     with run_cluster(tmp_path, *CLUSTER_OPTIONS) as cluster:
         options = ["--dir", cluster.directory, "--to", tmp_path / "archive", "--spool", tmp_path / "spool"]
         # A base follows the first upload of the log.
@@ -50,3 +52,4 @@ def test_archiver_warns_if_it_stops_before_its_first_base(tmp_path):
             assert any("event=archiving" in line for line in archiver.stderr)
             archiver.terminate()
             assert "nothing is restorable yet" in archiver.stderr.read()
+            assert archiver.wait() == 1

@@ -40,8 +40,9 @@ TaskLoop start_loop(const std::string& activity, size_t task_count, size_t threa
   return {task_count, thread_count, run_task};
 }
 
-// Archives every transaction that is confirmed by now, as far as the cluster still answers.
-void drain_logs(const ReplicaClient& client, std::deque<ShardArchiver>& shards) {
+// Archives every transaction that is confirmed by now, as far as the cluster still answers. Returns false if
+// a shard has no base.
+bool drain_logs(const ReplicaClient& client, std::deque<ShardArchiver>& shards) {
   uint64_t clock = 0;
   try {
     clock = client.read_fresh_clock(kDrainTimeout);
@@ -49,18 +50,21 @@ void drain_logs(const ReplicaClient& client, std::deque<ShardArchiver>& shards) 
     spdlog::warn("stopping without the last transactions: {}", error.what());
   }
   const Time deadline = read_monotonic_clock() + kDrainTimeout;
+  std::atomic<bool> has_all_bases = true;
   run_in_parallel(shards.size(), kRequestThreadCount, [&](size_t index) {
     if (!shards[index].drain_log(clock, deadline))
       spdlog::warn("stopping without the last transactions of shard {}", shards[index].get_shard());
-    if (!shards[index].has_archived_base())
-      spdlog::warn("stopping before shard {} has a base, so nothing is restorable yet",
-                   shards[index].get_shard());
+    // A child starts from the base of its parent.
+    if (shards[index].get_shard() < client.get_topology().get_bucket_count() &&
+        !shards[index].has_archived_base())
+      has_all_bases = false;
   });
+  return has_all_bases;
 }
 
 }  // namespace
 
-void run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions& options,
+bool run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions& options,
                   const std::function<void()>& wait_for_stop) {
   const Topology& topology = client.get_topology();
   Spool spool(options.spool_directory, options.max_spool_bytes, archive, topology);
@@ -106,8 +110,9 @@ void run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions
         start_loop("prune", prune_task_count, 1, options.base_interval, prune_objects);
     wait_for_stop();
   }
-  drain_logs(client, shards);
+  const bool has_all_bases = drain_logs(client, shards);
   log_event("stopped");
+  return has_all_bases;
 }
 
 }  // namespace tideline::archive

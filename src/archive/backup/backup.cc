@@ -24,7 +24,7 @@ constexpr Duration kLogInterval = std::chrono::minutes(1);
 class Backup {
  public:
   Backup(ReplicaClient& client, Archive& archive, Duration timeout)
-      : client_(client), archive_(archive), timeout_(timeout), shards_(archive.get_shard_map().shard_count) {}
+      : client_(client), archive_(archive), timeout_(timeout), shards_(client.get_topology().shards.size()) {}
 
   uint64_t run_backup() {
     run_in_parallel(shards_.size(), kRequestThreadCount,
@@ -72,8 +72,8 @@ class Backup {
     request.previous_base = archive_.read_last_base(shard);
     request.nodes = order_base_sources(client_, shard, request.previous_base);
     LogCopier& copier = shards_[shard].copier.emplace(
-        ReplicaSource(client_, shard, request.nodes), std::vector<const Archive*>{&archive_}, kLogInterval,
-        [this](const LogObject& log) { archive_.write_log(log); });
+        ReplicaSource(client_, shard, request.nodes), std::vector<const Archive*>{&archive_}, archive_,
+        kLogInterval, [this](const LogObject& log) { archive_.write_log(log); });
     while (copier.get_applied_index() == 0) retry_while_unavailable([&] { copier.copy_epochs(); });
     request.min_index = copier.get_applied_index();
   }

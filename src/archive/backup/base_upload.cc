@@ -35,8 +35,10 @@ class BaseUpload {
     const Duration start_time = read_wall_clock();
     BaseObject base{.source_node = node_name_, .manifest = open_checkpoint()};
     const Manifest& manifest = base.manifest;
+    const LogCursor cursor(manifest.index, manifest.metadata);
+    const std::vector<SplitRecord>& splits = cursor.get_ownership().splits;
     base.name = {request_.shard, manifest.index,
-                 LogCursor(manifest.index, manifest.metadata).get_logged_clock()};
+                 std::max(cursor.get_logged_clock(), splits.empty() ? 0 : splits.back().clock)};
     visit_table_infos(manifest, [&](const TableInfo& table) {
       if (!is_reusable(table)) return archive_.write_payload(format_table_name(table), download_table(table));
       // This empty read keeps the checkpoint open.

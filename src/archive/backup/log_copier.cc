@@ -5,6 +5,7 @@
 
 #include "archive/archive_error.h"
 #include "base/clock.h"
+#include "protocol/split/child_checkpoint.h"
 
 namespace tideline::archive {
 namespace {
@@ -57,6 +58,8 @@ void LogCopier::flush_epochs() {
   if (open_log_.epochs.empty()) return;
   open_log_.name = {source_.get_shard(), open_log_.epochs.front().index, open_log_.epochs.back().index,
                     compute_resolved_clock()};
+  for (const SplitRecord& split : cursor_.value().get_ownership().splits)
+    split_archive_.write_split({split.child, source_.get_shard(), split.clock});
   write_log_(open_log_);
   open_log_ = {};
   open_bytes_ = 0;
@@ -66,10 +69,15 @@ void LogCopier::flush_epochs() {
 void LogCopier::reposition_cursor() {
   const EpochIndex index = cursor_ ? cursor_->get_last_epoch().index : 0;
   std::optional<LogCursor> archived_end = read_archived_end(index);
+  if (const std::optional<ShardId> parent = source_.find_parent(); parent && !archived_end && index == 0) {
+    archived_end = source_.read_first_state();
+    split_archive_.write_split({source_.get_shard(), *parent, archived_end.value().get_logged_clock()});
+  }
   const bool is_archived = archived_end.has_value();
   cursor_ = is_archived ? *std::move(archived_end) : source_.read_current_state();
   open_log_.follows_gap = !is_archived;
-  if (!is_archived && index > 0) gap_index_ = index + 1;
+  // The first archiver of a cluster may start long after a split.
+  if (!is_archived && index > kChildStart.index) gap_index_ = index + 1;
 }
 
 std::optional<LogCursor> LogCopier::read_archived_end(EpochIndex index) const {

@@ -13,12 +13,15 @@ class LogCopier {
   // Well below AppliedEpochCache::kRetention, so that the nodes answer from memory.
   static constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 
-  // It continues after the last object in any of `archives`. If there is none, or if the replicas no longer
-  // have the next epoch, it starts at their current state. If `write_log` throws, a later call repeats it.
-  LogCopier(ReplicaSource source, std::vector<const Archive*> archives, Duration log_interval,
-            std::function<void(const LogObject&)> write_log)
+  // It continues after the last object in any of `archives`, or else at the start of a child's log. If there
+  // is neither, or if the replicas no longer have the next epoch, it starts at their current state. It writes
+  // the splits to `split_archive` before the objects that have them. If a write throws, a later call repeats
+  // it.
+  LogCopier(ReplicaSource source, std::vector<const Archive*> archives, Archive& split_archive,
+            Duration log_interval, std::function<void(const LogObject&)> write_log)
       : source_(std::move(source)),
         archives_(std::move(archives)),
+        split_archive_(split_archive),
         log_interval_(log_interval),
         write_log_(std::move(write_log)) {}
 
@@ -41,6 +44,7 @@ class LogCopier {
 
   ReplicaSource source_;
   const std::vector<const Archive*> archives_;
+  Archive& split_archive_;
   const Duration log_interval_;
   const std::function<void(const LogObject&)> write_log_;
   // At the end of open_log_.

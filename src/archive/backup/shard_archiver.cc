@@ -35,7 +35,8 @@ ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& clie
       shard_(shard),
       standby_delay_(compute_standby_delay()),
       copier_(ReplicaSource(client, shard, list_nearest_replicas()), {&archive, &spool.get_objects()},
-              options.log_interval, [&spool](const LogObject& log) { spool.push_log(log); }) {}
+              spool.get_objects(), options.log_interval,
+              [&spool](const LogObject& log) { spool.push_log(log); }) {}
 
 std::vector<NodeId> ShardArchiver::list_nearest_replicas() const {
   std::vector<NodeId> nodes = client_.list_replicas(shard_);
@@ -67,6 +68,9 @@ void ShardArchiver::move_to_archive(const LogName& name) {
   const std::vector<LogName> ranges = merge_logs(archive_.list_logs(shard_, name.first_index));
   const bool is_archived =
       !ranges.empty() && ranges[0].first_index <= name.first_index && ranges[0].last_index >= name.last_index;
+  for (const SplitName& split : spool_.get_objects().list_splits()) {
+    if (split.parent == shard_ || split.child == shard_) archive_.write_split(split);
+  }
   try {
     if (!is_archived)
       archive_.write_payload(name.format_name(), spool_.get_objects().read_payload(name.format_name()));

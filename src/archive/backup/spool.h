@@ -21,7 +21,8 @@ class Spool {
   // Fails if another process uses `directory`.
   Spool(const Path& directory, uint64_t max_bytes, const Archive& archive, const Topology& topology);
 
-  const Archive& get_objects() const { return objects_; }
+  // Its splits stay, and are uploaded before each log object.
+  Archive& get_objects() { return objects_; }
   // Throws if the spool is full.
   void push_log(const LogObject& log);
   std::optional<Entry> find_oldest_log(ShardId shard) const;

@@ -7,6 +7,9 @@ namespace tideline::archive {
 void Assembler::add_update(ShardId shard, ShardUpdate update) {
   for (TransactionPart& part : update.parts) add_part(shard, std::move(part));
   resolved_clocks_[shard] = update.resolved_clock;
+  for (const auto& [child, clock] : update.split_clocks) {
+    if (child >= resolved_clocks_.size()) max_resolved_clock_ = std::min(max_resolved_clock_, clock);
+  }
 }
 
 void Assembler::add_part(ShardId shard, TransactionPart part) {
@@ -38,7 +41,7 @@ void Assembler::add_part(ShardId shard, TransactionPart part) {
 
 bool Assembler::is_whole(const PartialTransaction& partial) const {
   return std::ranges::all_of(partial.expected_shards, [&](ShardId shard) {
-    return resolved_clocks_.at(shard) >= partial.transaction.stamp.clock ||
+    return (shard < resolved_clocks_.size() && resolved_clocks_[shard] >= partial.transaction.stamp.clock) ||
            std::ranges::count(partial.reported_shards, shard) > 0;
   });
 }
@@ -64,7 +67,7 @@ FeedStep Assembler::take_step() {
   }
 
   FeedStep step = std::exchange(next_step_, {});
-  step.resolved_clock = std::ranges::min(resolved_clocks_);
+  step.resolved_clock = std::min(std::ranges::min(resolved_clocks_), max_resolved_clock_);
   if (std::exchange(resolved_clock_, step.resolved_clock) == step.resolved_clock) return step;
   const auto resolved =
       std::partition(unresolved_transactions_.begin(), unresolved_transactions_.end(),

@@ -35,6 +35,8 @@ class Assembler {
   // Indexed by ShardId.
   std::vector<uint64_t> resolved_clocks_;
   uint64_t resolved_clock_ = 0;
+  // That of the first split whose child is not among the shards. The archiver restarts for such a child.
+  uint64_t max_resolved_clock_ = UINT64_MAX;
   absl::flat_hash_map<StampKey, PartialTransaction> partial_transactions_;
   // The whole transactions above resolved_clock_.
   std::vector<SharedTransaction> unresolved_transactions_;

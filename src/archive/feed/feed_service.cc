@@ -59,8 +59,12 @@ class FeedService::Stream {
     // A batch restarts the consumer's timeout, so a stream that needs an unreadable archive must fail before
     // it.
     if (start_clock && !builder_->has_reached_end() &&
-        !live_feed_->find_first_step(*start_clock, kWaitInterval))
-      ShardLog(service_.sources_, /*shard=*/0).find_state(*start_clock);
+        !live_feed_->find_first_step(*start_clock, kWaitInterval)) {
+      run_in_parallel(service_.sources_.client.get_topology().shards.size(), kRequestThreadCount,
+                      [&](size_t shard) {
+                        ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_state(*start_clock);
+                      });
+    }
     builder_->flush_batch();
     while (!builder_->has_reached_end()) {
       if (const std::optional<uint64_t> number =

@@ -44,6 +44,8 @@ ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs) {
     throw_error("an open record of epoch {} is malformed", get_last_epoch().index);
   resolved_clock_ = std::max(resolved_clock_, cursor_.compute_resolved_clock());
   ShardUpdate update{.resolved_clock = resolved_clock_, .logged_clock = cursor_.get_logged_clock()};
+  for (const SplitRecord& split : cursor_.get_ownership().splits)
+    update.split_clocks.emplace_back(split.child, split.clock);
   update.parts.reserve(parts_.size());
   for (auto& [stamp, part] : parts_) update.parts.push_back(std::move(part));
   parts_ = std::move(open_parts);

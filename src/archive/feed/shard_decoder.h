@@ -12,7 +12,7 @@ namespace tideline::archive {
 
 class ShardDecoder final : private TransactionObserver {
  public:
-  // It omits the transactions up to `after_clock`, which is at least the logged clock of `cursor`.
+  // It omits the transactions up to `after_clock`. No row before `cursor` has a higher clock.
   ShardDecoder(LogCursor cursor, uint64_t after_clock)
       : cursor_(std::move(cursor)), after_clock_(after_clock) {}
 

@@ -5,6 +5,7 @@
 #include "archive/archive_error.h"
 #include "archive/clock_text.h"
 #include "archive/log/archive_source.h"
+#include "protocol/split/child_checkpoint.h"
 
 namespace tideline::archive {
 namespace {
@@ -37,6 +38,9 @@ LogCursor ShardLog::find_state(uint64_t clock) {
   LogCursor current_state = read_current_state();
   if (current_state.get_logged_clock() <= clock) return current_state;
   reads_archive_ = true;
+  if (std::optional<LogCursor> first_state = replicas_.read_first_state();
+      first_state && clock <= first_state->get_logged_clock())
+    return *std::move(first_state);
   const EpochIndex end_index = current_state.get_last_epoch().index;
   for (EpochIndex distance = kFirstSearchDistance;; distance *= 16) {
     logs_ = archive_.list_logs(shard_, end_index - std::min(end_index, distance));
@@ -57,7 +61,11 @@ LogCursor ShardLog::find_state(uint64_t clock) {
                            format_clock(clock), shard_, format_clock(oldest_clock));
 }
 
-uint64_t ShardLog::find_oldest_clock() { return read_oldest_state().get_logged_clock(); }
+uint64_t ShardLog::find_oldest_clock() {
+  const LogCursor state = read_oldest_state();
+  const bool is_complete = replicas_.find_parent() && state.get_last_epoch().index == kChildStart.index;
+  return is_complete ? 0 : state.get_logged_clock();
+}
 
 LogCursor ShardLog::read_oldest_state() const {
   const std::vector<LogName> logs = archive_.list_logs(shard_);

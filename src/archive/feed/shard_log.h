@@ -21,7 +21,7 @@ class ShardLog final : public EpochSource {
   ShardLog(const LogSources& sources, ShardId shard);
 
   LogCursor read_current_state() { return replicas_.read_current_state(); }
-  // Returns a state whose logged clock is at most `clock`, so all rows of higher clocks follow it.
+  // Returns a state that all rows above `clock` follow: its logged clock is at most that, or it is the first.
   LogCursor find_state(uint64_t clock);
   // Returns the lowest clock for which find_state succeeds.
   uint64_t find_oldest_clock();

@@ -132,6 +132,22 @@ void Archive::write_base(const BaseObject& base) {
   write_payload(base.name.format_name(), encode(base.source_node, encode_manifest(base.manifest)));
 }
 
+std::vector<SplitName> Archive::list_splits() const {
+  return parse_names<SplitName>(store_->list_objects(kSplitPrefix));
+}
+
+void Archive::write_split(const SplitName& split) {
+  const std::lock_guard lock(split_mutex_);
+  if (written_splits_[split.child]) return;
+  write_payload(split.format_name(), "");
+  written_splits_.set(split.child);
+}
+
+size_t Archive::count_shards() const {
+  const std::vector<SplitName> splits = list_splits();
+  return std::max<size_t>(shard_map_.shard_count, splits.empty() ? 0 : splits.back().child + 1);
+}
+
 std::vector<ObjectInfo> Archive::list_tables() const {
   std::vector<ObjectInfo> tables = store_->list_objects(kTablePrefix);
   std::erase_if(tables, [](const ObjectInfo& object) { return !is_table_name(object.name); });

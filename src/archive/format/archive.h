@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
+#include <mutex>
 
 #include "archive/format/envelope.h"
 #include "archive/format/objects.h"
@@ -43,6 +45,13 @@ class Archive {
   // Its tables must have been written.
   void write_base(const BaseObject& base);
 
+  // Ordered by child.
+  std::vector<SplitName> list_splits() const;
+  // Does nothing if this instance has written it.
+  void write_split(const SplitName& split);
+  // Includes the children of splits.
+  size_t count_shards() const;
+
   std::vector<ObjectInfo> list_tables() const;
   // Returns none unless the table's object exists and has the right size.
   std::optional<ObjectInfo> find_table(const TableInfo& table) const;
@@ -63,6 +72,9 @@ class Archive {
   std::string cluster_id_;
   ShardMap shard_map_;
   std::atomic<uint64_t> written_bytes_ = 0;
+  std::mutex split_mutex_;
+  // Indexed by the child.
+  std::bitset<kMaxShardCount> written_splits_;
 };
 
 }  // namespace tideline::archive

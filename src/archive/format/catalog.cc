@@ -1,10 +1,12 @@
 #include "archive/format/catalog.h"
 
 #include <algorithm>
+#include <span>
 
 #include "archive/archive_error.h"
 #include "archive/clock_text.h"
 #include "archive/tasks.h"
+#include "protocol/split/child_checkpoint.h"
 
 namespace tideline::archive {
 namespace {
@@ -64,63 +66,106 @@ uint64_t ShardCatalog::find_resolved_clock(const BaseName& base) const {
   return range != log_ranges.end() && range->first_index <= base.index + 1 ? range->resolved_clock : 0;
 }
 
-std::optional<BaseName> ShardCatalog::find_base(uint64_t clock) const {
-  const auto base = std::find_if(bases.rbegin(), bases.rend(), [&](const BaseName& candidate) {
-    return candidate.clock < clock && clock <= find_resolved_clock(candidate);
-  });
-  return base == bases.rend() ? std::nullopt : std::optional(*base);
-}
-
-std::vector<ClockInterval> ShardCatalog::list_restorable_intervals() const {
-  std::vector<ClockInterval> intervals;
-  for (const BaseName& base : bases) {
-    const uint64_t last_clock = find_resolved_clock(base);
-    // The later bases of one range of the log add nothing.
-    if (last_clock > base.clock && (intervals.empty() || last_clock > intervals.back().last_clock))
-      intervals.push_back({base.clock + 1, last_clock});
-  }
-  return intervals;
+uint64_t ShardCatalog::find_first_resolved_clock() const {
+  return find_resolved_clock({.index = kChildStart.index});
 }
 
 Catalog Catalog::from_archive(const Archive& archive) {
   // A backup's clock is written after its other objects, so it is listed before them.
-  Catalog catalog{std::vector<ShardCatalog>(archive.get_shard_map().shard_count),
-                  archive.list_clocks(kBackupPrefix)};
+  Catalog catalog{.backup_clocks = archive.list_clocks(kBackupPrefix)};
+  const size_t bucket_count = archive.get_shard_map().shard_count;
+  catalog.shards.resize(archive.count_shards());
   run_in_parallel(catalog.shards.size(), kRequestThreadCount, [&](size_t index) {
     const auto shard = static_cast<ShardId>(index);
     catalog.shards[shard] = {archive.list_bases(shard), archive.list_logs(shard)};
   });
+  // A split is written before the logs that have it, so it is listed after them.
+  const std::vector<SplitName> splits = archive.list_splits();
+  if (!splits.empty())
+    catalog.shards.resize(std::max<size_t>(catalog.shards.size(), splits.back().child + 1));
+  for (ShardCatalog& shard : std::span(catalog.shards).subspan(bucket_count))
+    shard.origin = {.clock = UINT64_MAX};
+  for (const SplitName& split : splits) catalog.shards[split.child].origin = split;
   return catalog;
 }
 
-std::vector<ClockInterval> Catalog::list_restorable_intervals() const {
-  std::vector<ClockInterval> intervals = {{0, UINT64_MAX}};
-  for (const ShardCatalog& shard : shards)
-    intervals = intersect_intervals(intervals, shard.list_restorable_intervals());
-  return intervals;
+std::optional<BaseName> Catalog::find_base(ShardId shard, uint64_t base_clock,
+                                           uint64_t resolved_clock) const {
+  const ShardCatalog& entry = shards[shard];
+  const auto base = std::find_if(entry.bases.rbegin(), entry.bases.rend(), [&](const BaseName& candidate) {
+    return candidate.clock < base_clock && resolved_clock <= entry.find_resolved_clock(candidate);
+  });
+  if (base != entry.bases.rend()) return *base;
+  return resolved_clock <= entry.find_first_resolved_clock() ? find_inherited_base(shard) : std::nullopt;
 }
 
-std::vector<BaseName> Catalog::select_bases(uint64_t clock) const {
-  std::vector<BaseName> bases;
-  for (const ShardCatalog& shard : shards) {
-    const std::optional<BaseName> base = shard.find_base(clock);
-    if (!base) {
-      throw_error("the archive cannot restore {}: shard {} {}; {}", format_clock(clock), bases.size(),
-                  describe_obstacle(shard, clock), suggest_instant(list_restorable_intervals(), clock));
+std::optional<BaseName> Catalog::find_inherited_base(ShardId shard) const {
+  const std::optional<SplitName>& origin = shards[shard].origin;
+  if (!origin || origin->clock == UINT64_MAX) return std::nullopt;
+  // The parent has logged the split once it resolves a later clock.
+  return find_base(origin->parent, origin->clock, origin->clock + 1);
+}
+
+std::vector<ClockInterval> Catalog::list_restorable_intervals() const {
+  std::vector<ClockInterval> all_intervals = {{0, UINT64_MAX}};
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    const ShardCatalog& entry = shards[shard];
+    std::vector<ClockInterval> intervals;
+    if (entry.origin) {
+      const uint64_t inherited_clock = find_inherited_base(shard) ? entry.find_first_resolved_clock() : 0;
+      intervals.push_back({0, std::max(entry.origin->clock, inherited_clock)});
     }
-    bases.push_back(*base);
+    for (const BaseName& base : entry.bases) {
+      const uint64_t last_clock = entry.find_resolved_clock(base);
+      // The later bases of one range of the log add nothing.
+      if (last_clock <= base.clock || (!intervals.empty() && last_clock <= intervals.back().last_clock))
+        continue;
+      if (!intervals.empty() && base.clock <= intervals.back().last_clock) {
+        intervals.back().last_clock = last_clock;
+      } else {
+        intervals.push_back({base.clock + 1, last_clock});
+      }
+    }
+    all_intervals = intersect_intervals(all_intervals, intervals);
   }
-  return bases;
+  return all_intervals;
+}
+
+std::vector<RestoreSource> Catalog::select_bases(uint64_t clock) const {
+  std::vector<RestoreSource> sources;
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    if (!shards[shard].exists_at(clock)) continue;
+    const std::optional<BaseName> base = find_base(shard, clock, clock);
+    if (!base) {
+      throw_error("the archive cannot restore {}: shard {} {}; {}", format_clock(clock), shard,
+                  describe_obstacle(shards[shard], clock),
+                  suggest_instant(list_restorable_intervals(), clock));
+    }
+    sources.push_back({shard, *base});
+  }
+  return sources;
+}
+
+void Catalog::check_splits(const Ownership& ownership, uint64_t clock) const {
+  for (const SplitRecord& split : ownership.splits) {
+    if (split.clock < clock &&
+        (split.child >= shards.size() || !shards[split.child].exists_at(split.clock + 1)))
+      throw_error("the archive is incomplete: the object in {:?} for shard {} is missing", kSplitPrefix,
+                  split.child);
+  }
 }
 
 uint64_t Catalog::select_newest_clock() const {
   // Every log reaches this clock, so only a gap or a missing base can make it unrestorable.
   uint64_t clock = UINT64_MAX;
   for (size_t shard = 0; shard < shards.size(); ++shard) {
-    if (shards[shard].log_ranges.empty())
+    const ShardCatalog& entry = shards[shard];
+    if (entry.log_ranges.empty() && !entry.origin)
       throw_error("the archive is incomplete: shard {} has no log", shard);
-    clock = std::min(clock,
-                     std::ranges::max(shards[shard].log_ranges, {}, &LogName::resolved_clock).resolved_clock);
+    // A child needs no log up to its split.
+    uint64_t shard_clock = entry.origin ? entry.origin->clock : 0;
+    for (const LogName& range : entry.log_ranges) shard_clock = std::max(shard_clock, range.resolved_clock);
+    clock = std::min(clock, shard_clock);
   }
   if (!backup_clocks.empty()) clock = std::max(clock, backup_clocks.back());
   select_bases(clock);

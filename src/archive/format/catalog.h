@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/format/archive.h"
+#include "protocol/records/ownership.h"
 
 namespace tideline::archive {
 
@@ -25,14 +26,22 @@ struct ShardCatalog {
 
   // Returns the highest clock that the consecutive epochs after `base` resolve, or 0.
   uint64_t find_resolved_clock(const BaseName& base) const;
-  // Returns the newest base from which `clock` can be restored.
-  std::optional<BaseName> find_base(uint64_t clock) const;
-  // The result is ascending and disjoint.
-  std::vector<ClockInterval> list_restorable_intervals() const;
+  // The same for the first epochs of a child.
+  uint64_t find_first_resolved_clock() const;
+  // False for a child at the clocks at which its parent has its partitions.
+  bool exists_at(uint64_t clock) const { return !origin || origin->clock < clock; }
 
   std::vector<BaseName> bases;
   std::vector<LogName> logs;
   std::vector<LogName> log_ranges;
+  // Of a child. Its clock is UINT64_MAX if the archive does not have that split yet.
+  std::optional<SplitName> origin;
+};
+
+// A restore of `shard` starts from `base`. If that is of an ancestor, it follows the logs through the splits.
+struct RestoreSource {
+  ShardId shard = 0;
+  BaseName base;
 };
 
 struct Catalog {
@@ -40,11 +49,19 @@ struct Catalog {
 
   // Returns the clocks that every shard can restore, ascending and disjoint.
   std::vector<ClockInterval> list_restorable_intervals() const;
-  // Returns for each shard the base from which `clock` is restored. Throws with the cause if one has none.
-  std::vector<BaseName> select_bases(uint64_t clock) const;
+  // Returns the source of each shard that exists at `clock`, in ascending order. Throws with the cause if one
+  // has none.
+  std::vector<RestoreSource> select_bases(uint64_t clock) const;
   // Returns the newest restorable clock. Throws if there is none, or if the archive shows that objects of a
   // newer one are missing.
   uint64_t select_newest_clock() const;
+  // Throws if a split of `ownership` below `clock` is missing, so that a restore would lose the child's rows.
+  void check_splits(const Ownership& ownership, uint64_t clock) const;
+
+  // Returns the newest base below `base_clock` from which the logs lead to `resolved_clock` of `shard`.
+  std::optional<BaseName> find_base(ShardId shard, uint64_t base_clock, uint64_t resolved_clock) const;
+  // Returns the base from which the first rows of the child `shard` can be restored.
+  std::optional<BaseName> find_inherited_base(ShardId shard) const;
 
   // Indexed by ShardId.
   std::vector<ShardCatalog> shards;

@@ -23,7 +23,7 @@ std::array<uint64_t, 5> extract_numbers(const std::string& name) {
 }  // namespace
 
 ShardMap ShardMap::from_topology(const Topology& topology) {
-  ShardMap map{static_cast<uint16_t>(topology.shards.size())};
+  ShardMap map{static_cast<uint16_t>(topology.get_bucket_count())};
   for (const Topology::Route& route : topology.routes) map.routes.push_back({route.prefix, route.shards});
   return map;
 }
@@ -51,6 +51,17 @@ std::optional<BaseName> BaseName::parse_name(const std::string& name) {
   const auto numbers = extract_numbers(name);
   const BaseName result{static_cast<ShardId>(numbers[0]), numbers[1], numbers[2]};
   return result.format_name() == name ? std::optional(result) : std::nullopt;
+}
+
+std::string SplitName::format_name() const {
+  return fmt::format("{}{:04}-{}-{}", kSplitPrefix, int{child}, int{parent}, clock);
+}
+
+std::optional<SplitName> SplitName::parse_name(const std::string& name) {
+  const auto numbers = extract_numbers(name);
+  const SplitName result{static_cast<ShardId>(numbers[0]), static_cast<ShardId>(numbers[1]), numbers[2]};
+  const bool is_valid = result.parent < result.child && result.child < kMaxShardCount;
+  return is_valid && result.format_name() == name ? std::optional(result) : std::nullopt;
 }
 
 std::string format_table_name(const TableInfo& table) {

@@ -14,13 +14,14 @@ namespace tideline::archive {
 constexpr char kClusterName[] = "cluster";
 constexpr char kLogPrefix[] = "log/";
 constexpr char kBasePrefix[] = "base/";
+constexpr char kSplitPrefix[] = "split/";
 constexpr char kTablePrefix[] = "table/";
 // Followed by the clock that a completed `tideline backup` has made restorable. The payload is empty.
 constexpr char kBackupPrefix[] = "backup/";
 // Followed by the time of a prune. The payload lists the tables that no base named then.
 constexpr char kUnusedPrefix[] = "unused/";
 
-// The payload of kClusterName: how the cluster maps partitions to shards.
+// The payload of kClusterName: how the cluster mapped partitions to shards when it was created.
 struct ShardMap {
   struct Route {
     std::string prefix;
@@ -32,6 +33,7 @@ struct ShardMap {
 
   static ShardMap from_topology(const Topology& topology);
 
+  // Without the children of splits.
   uint16_t shard_count = 0;
   std::vector<Route> routes;
 
@@ -68,7 +70,8 @@ struct BaseName {
 
   ShardId shard = 0;
   EpochIndex index = 0;
-  // The logged clock at `index`. No row of the base has a higher one.
+  // The logged clock at `index`, or that of the last split if it is higher. No row of the base has a higher
+  // one.
   uint64_t clock = 0;
 };
 
@@ -77,6 +80,17 @@ struct BaseObject {
   // The node whose replica has written the tables.
   std::string source_node;
   Manifest manifest;
+};
+
+// Names a split, whose payload is empty. It is written before the parent's epoch with that split, and before
+// the child's log. The parent has the child's partitions up to `clock`.
+struct SplitName {
+  static std::optional<SplitName> parse_name(const std::string& name);
+  std::string format_name() const;
+
+  ShardId child = 0;
+  ShardId parent = 0;
+  uint64_t clock = 0;
 };
 
 // `kind_prefix` is kLogPrefix or kBasePrefix.

@@ -3,6 +3,7 @@
 #include "archive/archive_error.h"
 #include "protocol/replication/applier.h"
 #include "protocol/snapshot/resolved_clock.h"
+#include "protocol/split/child_checkpoint.h"
 
 namespace tideline::archive {
 
@@ -30,6 +31,19 @@ LogCursor LogCursor::start_new_log(TermId term_id, uint64_t clock, const Horizon
   cursor.apply_epoch({.index = 1, .term = 1, .payload = std::make_shared<const std::string>(payload)});
   cursor.last_epoch_.term_id = term_id;
   return cursor;
+}
+
+std::optional<LogCursor> LogCursor::start_child_log(ShardId child, bool inherits_horizons) const {
+  const auto split = std::ranges::find(get_ownership().splits, child, &SplitRecord::child);
+  if (split == get_ownership().splits.end()) return std::nullopt;
+  // Only a log whose split is still pending gives the child's checkpoint.
+  std::string payload = encode(EpochHeader());
+  if (inherits_horizons) append_delimited(payload, RetentionRecord::kKind, state_.get_retention());
+  append_delimited(payload, SplitRecord::kKind, *split);
+  LogCursor parent;
+  parent.apply_epoch({.index = 1, .term = 1, .payload = std::make_shared<const std::string>(payload)});
+  const Checkpoint checkpoint = make_child_checkpoint(parent.state_);
+  return LogCursor(checkpoint.index, checkpoint.metadata);
 }
 
 void LogCursor::apply_epoch(const Epoch& epoch, LogState::RowWriter write_row,

@@ -17,6 +17,9 @@ class LogCursor {
   // Returns the end of a new log whose only epoch, in term 1, has logged `clock` and `horizons`. It has no
   // retention policy, so nothing more expires.
   static LogCursor start_new_log(TermId term_id, uint64_t clock, const Horizons& horizons = {});
+  // Returns the start of the log of `child`, or none if this log has not had its split. Its horizons are
+  // those of this cursor, if `inherits_horizons`.
+  std::optional<LogCursor> start_child_log(ShardId child, bool inherits_horizons) const;
 
   // Applies the next epoch, and passes its confirmed rows to `write_row`. The cursor is unusable if it
   // throws.
@@ -29,6 +32,7 @@ class LogCursor {
   // No row so far has a higher clock.
   uint64_t get_logged_clock() const { return state_.get_clock(); }
   const Horizons& get_horizons() const { return state_.get_retention().horizons; }
+  const Ownership& get_ownership() const { return state_.get_ownership(); }
   // No later transaction has this clock or a lower one. It visits every open record.
   uint64_t compute_resolved_clock() const;
   // Returns what the constructor needs to continue here. It has only the last term, and no membership.

@@ -21,6 +21,22 @@ LogCursor ReplicaSource::read_current_state() {
   return {newest.applied_index, newest.metadata};
 }
 
+std::optional<ShardId> ReplicaSource::find_parent() const {
+  const ShardSplit* split = client_.get_topology().splits.find_split(shard_);
+  return split == nullptr ? std::nullopt : std::optional(split->parent);
+}
+
+std::optional<LogCursor> ReplicaSource::read_first_state() {
+  const std::optional<ShardId> parent = find_parent();
+  if (!parent) return std::nullopt;
+  std::optional<LogCursor> cursor = ReplicaSource(client_, *parent, client_.list_replicas(*parent))
+                                        .read_current_state()
+                                        .start_child_log(shard_, /*inherits_horizons=*/false);
+  if (!cursor)
+    throw_error<UnavailableError>("shard {} has not been split from shard {} yet", shard_, *parent);
+  return cursor;
+}
+
 void ReplicaSource::throw_unavailable(const std::vector<std::string>& causes) const {
   throw_error<UnavailableError>("no replica serves the log of shard {} ({})", shard_,
                                 fmt::join(causes, "; "));

@@ -1,5 +1,6 @@
 #include "archive/maintenance/prune.h"
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -55,13 +56,21 @@ class Pruner {
     std::vector<std::string> bases;
     std::vector<std::string> logs;
     uint64_t max_base_clock = 0;
-    for (const BaseName& oldest_base : catalog.select_bases(oldest_clock)) {
-      max_base_clock = std::max(max_base_clock, oldest_base.clock);
-      for (const BaseName& base : catalog.shards[oldest_base.shard].bases) {
-        if (base.index < oldest_base.index) bases.push_back(base.format_name());
+    // A shard that is restored from an ancestor, or does not exist yet, needs all of its objects.
+    std::map<ShardId, EpochIndex> oldest_indexes;
+    for (const auto& [shard, base] : catalog.select_bases(oldest_clock)) {
+      max_base_clock = std::max(max_base_clock, base.clock);
+      for (ShardId child = shard; child != base.shard; child = catalog.shards[child].origin.value().parent)
+        oldest_indexes[child] = 0;
+      EpochIndex& index = oldest_indexes.try_emplace(base.shard, base.index).first->second;
+      index = std::min(index, base.index);
+    }
+    for (const auto& [shard, oldest_index] : oldest_indexes) {
+      for (const BaseName& base : catalog.shards[shard].bases) {
+        if (base.index < oldest_index) bases.push_back(base.format_name());
       }
-      for (const LogName& log : catalog.shards[oldest_base.shard].logs) {
-        if (log.last_index <= oldest_base.index && log.resolved_clock < cutoff_clock)
+      for (const LogName& log : catalog.shards[shard].logs) {
+        if (log.last_index <= oldest_index && log.resolved_clock < cutoff_clock)
           logs.push_back(log.format_name());
       }
     }
@@ -78,7 +87,7 @@ class Pruner {
     std::vector<ObjectInfo> tables = archive_.list_tables();
     std::mutex mutex;
     std::set<std::string> used_names;
-    run_in_parallel(archive_.get_shard_map().shard_count, kRequestThreadCount, [&](size_t shard) {
+    run_in_parallel(archive_.count_shards(), kRequestThreadCount, [&](size_t shard) {
       for (const BaseName& name : archive_.list_bases(static_cast<ShardId>(shard))) {
         const BaseObject base = archive_.read_base(name);
         const std::lock_guard lock(mutex);

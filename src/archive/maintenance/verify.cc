@@ -10,6 +10,7 @@
 #include "archive/restore/replay.h"
 #include "archive/tasks.h"
 #include "storage/io/checksum.h"
+#include "storage/store/foreign_rows.h"
 
 namespace tideline::archive {
 namespace {
@@ -69,9 +70,11 @@ class Verifier {
 
   void check_logs(const ShardCatalog& shard) {
     std::map<Term, TermId> term_ids;
+    const bool is_inherited = shard.origin && catalog_.find_inherited_base(shard.origin->child);
+    const EpochIndex first_needed_index = shard.bases.empty() || is_inherited ? 0 : shard.bases.front().index;
     for (const LogName& name : shard.logs) {
       // No restore needs it, and a prune may be deleting it.
-      if (!shard.bases.empty() && name.last_index <= shard.bases.front().index) continue;
+      if (name.last_index <= first_needed_index) continue;
       ++object_count_;
       run_check([&] {
         const LogObject log = archive_.read_log(name);
@@ -97,6 +100,7 @@ class Verifier {
                     log.name.format_name());
     }
     progress_.add_bytes(byte_count);
+    catalog_.check_splits(cursor.get_ownership(), /*clock=*/UINT64_MAX);
     if (cursor.compute_resolved_clock() != log.name.resolved_clock)
       throw_error("the archive's object {:?} does not resolve the clock in its name", log.name.format_name());
   }
@@ -129,8 +133,9 @@ class Verifier {
     });
     store.set_horizons(cursor.get_horizons());
     uint64_t digest = 0;
+    const PartitionSet partitions = cursor.get_ownership().compute_partitions();
     store.visit_rows([&](Tree tree, std::string_view key, std::string_view value) {
-      digest = hash_bytes(value, hash_bytes(key, digest + tree));
+      if (is_owned_row(partitions, tree, key)) digest = hash_bytes(value, hash_bytes(key, digest + tree));
     });
     return digest;
   }

@@ -54,7 +54,7 @@ class Restore {
       : archive_(archive),
         catalog_(catalog),
         clock_(clock),
-        bases_(catalog.select_bases(clock)),
+        sources_(catalog.select_bases(clock)),
         topology_(config.make_topology()),
         // Replicas with different term ids would refuse each other.
         term_id_(static_cast<TermId>(hash_bytes(config.cluster_id, clock)) | 1),
@@ -69,7 +69,8 @@ class Restore {
   }
 
   void run_restore() {
-    if (archive_.get_shard_map() == ShardMap::from_topology(topology_)) {
+    if (archive_.get_shard_map() == ShardMap::from_topology(topology_) &&
+        sources_.size() == topology_.shards.size()) {
       restore_same_shards();
     } else {
       restore_other_shards();
@@ -106,20 +107,43 @@ class Restore {
     store.set_metadata(LogCursor::start_new_log(term_id_, clock_, horizons).encode_metadata());
   }
 
-  // Returns a store in `directory` with the snapshot of the archived `shard`.
-  std::unique_ptr<OfflineStore> load_shard(ShardId shard, const Path& directory, const FileOwner& owner,
-                                           Progress& progress) const {
-    const Manifest manifest = archive_.read_base(bases_[shard]).manifest;
+  struct LoadedShard {
+    std::unique_ptr<OfflineStore> store;
+    // Its other rows are those of a parent or a child.
+    PartitionSet partitions;
+  };
+
+  // Returns a store in `directory` with the snapshot of an archived shard.
+  LoadedShard load_shard(const RestoreSource& source, const Path& directory, const FileOwner& owner,
+                         Progress& progress) const {
+    const Manifest manifest = archive_.read_base(source.base).manifest;
     download_tables(archive_, manifest, directory, progress);
     auto store = std::make_unique<OfflineStore>(directory, owner, reset_checkpoint(manifest));
-    LogCursor cursor(manifest.index, manifest.metadata);
+    const LogCursor cursor = replay_shard(source.shard, clock_, source.base.shard,
+                                          {manifest.index, manifest.metadata}, *store, progress);
+    catalog_.check_splits(cursor.get_ownership(), clock_);
+    keep_horizons(cursor.get_horizons(), *store);
+    return {std::move(store), cursor.get_ownership().compute_partitions(clock_)};
+  }
+
+  // Writes the logs from `cursor` of `base_shard`, through any splits, up to `clock` of `shard`.
+  LogCursor replay_shard(ShardId shard, uint64_t clock, ShardId base_shard, LogCursor cursor,
+                         OfflineStore& store, Progress& progress) const {
+    if (shard != base_shard) {
+      const SplitName& split = catalog_.shards[shard].origin.value();
+      std::optional<LogCursor> child_cursor =
+          replay_shard(split.parent, split.clock + 1, base_shard, std::move(cursor), store, progress)
+              .start_child_log(shard, /*inherits_horizons=*/true);
+      if (!child_cursor)
+        throw_error("the log of shard {} lacks the split {:?}", split.parent, split.format_name());
+      cursor = *std::move(child_cursor);
+    }
     ArchiveSource source(archive_, catalog_.shards[shard].logs);
     replay_to_clock(
-        cursor, source, clock_,
-        [&](const RowKey& key, const Value& value) { store->write_row(key, value, cursor.get_horizons()); },
+        cursor, source, clock,
+        [&](const RowKey& key, const Value& value) { store.write_row(key, value, cursor.get_horizons()); },
         [&](size_t byte_count) { progress.add_bytes(byte_count); });
-    keep_horizons(cursor.get_horizons(), *store);
-    return store;
+    return cursor;
   }
 
   void copy_to_replicas(ShardId shard, std::unique_ptr<OfflineStore> store) const {
@@ -143,8 +167,9 @@ class Restore {
     run_in_parallel(shards_.size(), choose_thread_count(), [&](size_t index) {
       const ShardId shard = shards_[index];
       const RestoredDirectory& directory = *list_directories(shard).front();
-      copy_to_replicas(
-          shard, load_shard(shard, directory.get_store_directory(shard), directory.get_owner(), progress));
+      copy_to_replicas(shard, load_shard(sources_[shard], directory.get_store_directory(shard),
+                                         directory.get_owner(), progress)
+                                  .store);
       progress.finish_item();
     });
   }
@@ -171,22 +196,22 @@ class Restore {
 
   // Returns the highest horizons of the archived shards.
   Horizons route_rows(const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
-    std::vector<Horizons> shard_horizons(bases_.size());
-    Progress progress("reading", bases_.size(), "archived shards");
-    run_in_parallel(bases_.size(), choose_thread_count(), [&](size_t shard) {
+    std::vector<Horizons> shard_horizons(sources_.size());
+    Progress progress("reading", sources_.size(), "archived shards");
+    run_in_parallel(sources_.size(), choose_thread_count(), [&](size_t shard) {
       const RestoredDirectory& directory = *directories_[nodes_[shard % nodes_.size()]];
       const Path path = directory.get_scratch_directory() / std::to_string(shard);
-      std::unique_ptr<OfflineStore> source =
-          load_shard(static_cast<ShardId>(shard), path, directory.get_owner(), progress);
-      shard_horizons[shard] = source->get_horizons();
-      source->visit_rows([&](Tree tree, std::string_view stored_key, std::string_view encoded_value) {
+      LoadedShard source = load_shard(sources_[shard], path, directory.get_owner(), progress);
+      shard_horizons[shard] = source.store->get_horizons();
+      source.store->visit_rows([&](Tree tree, std::string_view stored_key, std::string_view encoded_value) {
         const RowKey key = decode_stored_key(tree, stored_key);
+        if (!source.partitions.contains(key.partition, key.partition_hash)) return;
         Value value;
         if (!decode(encoded_value, value)) throw_error("a table of shard {} has a malformed value", shard);
         if (const auto& store = stores[topology_.find_shard(key.partition, key.partition_hash)])
           store->write_row(key, value);
       });
-      source.reset();
+      source.store.reset();
       remove_path(path);
       progress.finish_item();
     });
@@ -198,8 +223,8 @@ class Restore {
   const Archive& archive_;
   const Catalog& catalog_;
   const uint64_t clock_;
-  // Indexed by the archived ShardId.
-  const std::vector<BaseName> bases_;
+  // Without a split before clock_, it is indexed by the archived ShardId.
+  const std::vector<RestoreSource> sources_;
   const Topology topology_;
   const TermId term_id_;
   const std::vector<NodeId> nodes_;
