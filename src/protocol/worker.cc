@@ -710,19 +710,22 @@ void Worker::request_retention(const RetentionSettings& settings) {
     state_->services.router.send_to_leader(shard, RetentionUpdate{settings});
 }
 
-Replica* Worker::find_replica(ShardId shard) { return state_->find_replica(shard); }
+Replica* Worker::find_replica(ShardId shard) {
+  // The storage may have a split's child before this worker has the topology with it.
+  return shard < state_->services.topology.shards.size() ? state_->find_replica(shard) : nullptr;
+}
 
 void Worker::create_replica(ShardId shard, LogEnd bound) { state_->create_replica(shard, bound); }
 
 void Worker::delete_replica(ShardId shard, LogEnd release) { state_->delete_replica(shard, release); }
 
 void Worker::delete_empty_replica(ShardId shard) {
-  Replica* replica = shard < state_->services.topology.shards.size() ? state_->find_replica(shard) : nullptr;
+  Replica* replica = find_replica(shard);
   if (replica != nullptr && replica->get_log().get_last_index() == 0) state_->delete_replica(shard, {});
 }
 
 bool Worker::remove_replica(ShardId shard) {
-  if (state_->find_replica(shard) == nullptr) return false;
+  if (find_replica(shard) == nullptr) return false;
   state_->remove_replica(shard);
   return true;
 }
