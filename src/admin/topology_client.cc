@@ -12,6 +12,7 @@
 #include "config/active_config.h"
 #include "config/stored_config.h"
 #include "config/units.h"
+#include "model/shard_split.h"
 #include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
@@ -101,6 +102,21 @@ ReplicaNodes TopologyClient::move_replica(const ReplicaMove& move, Duration time
   target.set_target(move.target);
   target.set_makes_preferred_leader(move.makes_preferred_leader);
   return change_topology(request, read_monotonic_clock() + timeout).shards.at(move.shard).replicas;
+}
+
+ShardId TopologyClient::split_shard(uint32_t shard, Duration timeout) {
+  const size_t shard_count = fetch_topology().shards.size();
+  v1::ChangeTopologyRequest request;
+  request.mutable_split_shard()->set_shard(shard);
+  request.mutable_split_shard()->set_shard_count(static_cast<uint32_t>(shard_count));
+  const Topology topology = change_topology(request, read_monotonic_clock() + timeout);
+  return find_half(topology, static_cast<ShardId>(shard), shard_count).value();
+}
+
+ShardId TopologyClient::split_partition(const std::string& partition, Duration timeout) {
+  v1::ChangeTopologyRequest request;
+  request.set_split_partition(partition);
+  return change_topology(request, read_monotonic_clock() + timeout).find_shard(partition);
 }
 
 void TopologyClient::unpin_shard(uint32_t shard, Duration timeout) {
@@ -263,8 +279,10 @@ Topology TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  throw std::runtime_error(
-      fmt::format("timeout: {}. The change may have been made; it is safe to repeat the command", cause));
+  throw std::runtime_error(fmt::format("timeout: {}. The change may have been made; {}", cause,
+                                       request.has_split_shard()
+                                           ? "`tideline status` shows the number of shards"
+                                           : "it is safe to repeat the command"));
 }
 
 void TopologyClient::wait_until_saved() {

@@ -55,6 +55,9 @@ class TopologyClient {
   // These return before the copies have moved. See placement_change.h.
   // The result has the desired copies.
   ReplicaNodes move_replica(const ReplicaMove& move, Duration timeout);
+  // These two return the child, which may not serve yet. See shard_split.h.
+  ShardId split_shard(uint32_t shard, Duration timeout);
+  ShardId split_partition(const std::string& partition, Duration timeout);
   void unpin_shard(uint32_t shard, Duration timeout);
   void drain_node(const std::string& name, Duration timeout);
   void cancel_drain(const std::string& name, Duration timeout);

@@ -15,6 +15,8 @@ void add_server_commands(CLI::App& app, const ClusterVersions& versions);
 void add_topology_commands(CLI::App& app);
 // move-replica, unpin-shard, drain-node
 void add_placement_commands(CLI::App& app);
+// split-shard
+void add_split_command(CLI::App& app);
 // cluster up, cluster down, cluster add-node, cluster fault
 void add_cluster_commands(CLI::App& app);
 // status, move-leader, compare-replicas

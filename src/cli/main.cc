@@ -25,6 +25,7 @@ int run_program(int argc, char** argv) {
   add_admin_commands(app);
   add_topology_commands(app);
   add_placement_commands(app);
+  add_split_command(app);
   add_backup_commands(app);
   add_restore_command(app);
   add_archive_commands(app);

@@ -1,5 +1,7 @@
 #include "model/shard_split.h"
 
+#include "model/refusal.h"
+
 namespace tideline {
 namespace {
 
@@ -23,10 +25,7 @@ absl::Status add_child(Topology& topology, ShardSplit split) {
 }  // namespace
 
 absl::Status split_shard(Topology& topology, ShardId parent) {
-  if (parent >= topology.shards.size()) {
-    return absl::InvalidArgumentError(
-        fmt::format("shard {} does not exist; expected 0 to {}", parent, topology.shards.size() - 1));
-  }
+  if (absl::Status status = check_shard_exists(topology, parent); !status.ok()) return status;
   const PartitionSet owned = topology.splits.compute_partitions(parent);
   if (!owned.only_partition.empty()) {
     return absl::FailedPreconditionError(fmt::format(
@@ -36,6 +35,19 @@ absl::Status split_shard(Topology& topology, ShardId parent) {
     return absl::FailedPreconditionError(fmt::format("shard {} has only one partition tag left", parent));
   return add_child(
       topology, {.parent = parent, .first_tag = owned.last_tag - (owned.last_tag - owned.first_tag - 1) / 2});
+}
+
+absl::Status split_shard_once(Topology& topology, uint32_t parent, size_t shard_count) {
+  if (absl::Status status = check_shard_exists(topology, parent); !status.ok()) return status;
+  const auto shard = static_cast<ShardId>(parent);
+  return find_half(topology, shard, shard_count) ? absl::OkStatus() : split_shard(topology, shard);
+}
+
+std::optional<ShardId> find_half(const Topology& topology, ShardId parent, size_t shard_count) {
+  for (const ShardSplit& split : topology.splits.list_splits()) {
+    if (split.parent == parent && split.child >= shard_count && split.partition.empty()) return split.child;
+  }
+  return std::nullopt;
 }
 
 absl::Status split_partition(Topology& topology, std::string_view partition) {

@@ -11,6 +11,10 @@ namespace tideline {
 
 // Gives the upper half of the tags of `parent` to a new shard.
 absl::Status split_shard(Topology& topology, ShardId parent);
+// The idempotent form for an operator's request: it does nothing if find_half has a result.
+absl::Status split_shard_once(Topology& topology, uint32_t parent, size_t shard_count);
+// Returns the first child that split_shard has given `parent` since the topology had `shard_count` shards.
+std::optional<ShardId> find_half(const Topology& topology, ShardId parent, size_t shard_count);
 // Gives `partition` a shard of its own, unless it has one.
 absl::Status split_partition(Topology& topology, std::string_view partition);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "model/placement_change.h"
+#include "model/shard_split.h"
 #include "model/topology_change.h"
 #include "server/frontend/call.h"
 #include "server/logging.h"
@@ -131,6 +132,10 @@ class TopologyService final : public v1::TopologyAdmin::Service {
         return move_replica(topology,
                             {move.shard(), move.source(), move.target(), move.makes_preferred_leader()});
       }
+      case Request::kSplitShard:
+        return split_shard_once(topology, request.split_shard().shard(), request.split_shard().shard_count());
+      case Request::kSplitPartition:
+        return split_partition(topology, request.split_partition());
       case Request::kUnpinShard:
         return unpin_shard(topology, request.unpin_shard());
       case Request::kDrainNode:
