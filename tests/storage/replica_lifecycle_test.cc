@@ -203,9 +203,6 @@ TEST(ReplicaLifecycleTest, IdleLogDropsTheEpochsOfADeletedReplica) {
   node.start_deletion();
   node.wait_for_deletion();
   wait_until([&] {
-    // An idle node logs clocks.
-    node.get_log().append_vote_state(1, {});
-    node.sync_log();
     return std::ranges::none_of(list_files(node.get_log_directory(), ""), [&](const Path& path) {
       return std::filesystem::is_regular_file(path) && read_file(path).find(secret) != std::string::npos;
     });

@@ -287,9 +287,13 @@ void NodeLog::start_retirement() {
 
 void NodeLog::start_purge() {
   catch_up_log_->start_purge();
-  const std::lock_guard lock(index_mutex_);
-  purge_ = Purge();
-  is_purge_roll_due_ = true;
+  {
+    const std::lock_guard lock(index_mutex_);
+    purge_ = Purge();
+    is_purge_roll_due_ = true;
+  }
+  // A node without replicas may never write again.
+  submit_batch({});
 }
 
 bool NodeLog::finish_purge() {

@@ -112,7 +112,7 @@ class NodeLog {
   }
   // Starts to recycle the segments that are no longer needed.
   void start_retirement();
-  // Ends the current segment at the next write, and recycles no file until the purge is finished.
+  // Starts to end the current segment, and recycles no file until the purge is finished.
   void start_purge();
   // Starts to remove the segments up to that one, as far as checkpoints and followers permit. The caller
   // repeats it until it returns true, when no file has their bytes.
