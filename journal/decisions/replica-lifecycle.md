@@ -55,3 +55,13 @@ snapshot of the whole parent.
 
 `ReplicaLifecycleTest.SurvivesACrashAtEverySync` and `ForkTest.SurvivesACrashAtEverySync` stop the storage at each sync in turn and reopen it. They model
 a killed process. They do not drop unsynced directory entries, as a power loss may.
+
+`MoveFaultTest` and `SplitFaultTest` kill real processes at each stage. Two further runs of `payments` at 6,000/s on five local nodes had a kill about every
+four seconds for a minute, one with 25 random moves, and one with 12 moves and 14 splits. Both passed the audit, and all replicas were equal.
+
+## Not done
+
+The table of workers is still fixed at a start, with a plain rotation for the shards that the node lacks. The shards of one home site are a site count
+apart, so a joined node with five or ten workers in a cluster of five sites gets them on one or two workers until it restarts. Adding one step to the
+rotation after each least common multiple of the two counts spread them evenly in a unit test. It also changes the schedules of the simulator's pinned
+seeds, so it was left out.

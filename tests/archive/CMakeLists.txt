@@ -9,7 +9,7 @@ foreach(suite IN ITEMS access archiver backup feed feed_faults postgres_mirror r
   set_tests_properties(archive_${suite} PROPERTIES LABELS archive TIMEOUT 900 ENVIRONMENT "${environment}")
 endforeach()
 
-# Only two suites need the S3 server and PostgreSQL. They fail if this cannot install them.
+# Only a few suites need the S3 server, PostgreSQL and promtool. They fail if this cannot install them.
 add_test(NAME archive_packages COMMAND scripts/install-packages.sh scripts/debian-server-packages.txt
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 set_tests_properties(archive_packages PROPERTIES LABELS archive FIXTURES_SETUP server_packages RUN_SERIAL TRUE)
