@@ -84,6 +84,8 @@ ControllerStep Controller::plan_step(const Topology& topology, Time now) {
                                        get_name(move.reason)));
   }
   step.topology = std::move(plan.topology);
+  if (std::optional<std::string> split = split_planner_.plan_split(step.topology, load, now))
+    step.changes.push_back(*std::move(split));
   return step;
 }
 

@@ -11,6 +11,7 @@
 
 #include "controller/move_planner.h"
 #include "controller/move_progress.h"
+#include "controller/split_planner.h"
 
 namespace tideline {
 
@@ -57,6 +58,7 @@ class Controller {
   const AbsenceTracker& absences_;
   std::map<NodeId, ReceivedReport> reports_;
   MoveProgress progress_;
+  SplitPlanner split_planner_{options_};
   // Until when a node gets no new copy, after a move to it has stalled.
   std::map<NodeId, Time> exclusion_ends_;
   // For each draining node, a topology version since which it has been draining.

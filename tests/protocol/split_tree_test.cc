@@ -33,7 +33,7 @@ TEST(SplitTreeTest, ASplitMovesHalfOfItsParentAndNothingElse) {
   for (int index = 0; index < kPartitionCount; ++index)
     EXPECT_EQ(topology.splits.find_bucket(after[index]), before[index]);
   EXPECT_NEAR(std::ranges::count(after, ShardId(1)), std::ranges::count(after, ShardId(2)),
-              kPartitionCount / 20);
+              kPartitionCount / 20.0);
 }
 
 TEST(SplitTreeTest, OnlyTheSetOfTheOwnerContainsAPartition) {

@@ -1,0 +1,81 @@
+#include <gtest/gtest.h>
+
+#include "controller/model_cluster.h"
+
+namespace tideline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMebibyte = 1 << 20;
+constexpr uint64_t kGibibyte = 1 << 30;
+constexpr int kShardCount = 5;
+
+// Gives each split's child `child_percent` of its parent's write rate.
+void run_with_divided_rates(ModelCluster& cluster, Duration duration, int child_percent) {
+  for (Duration elapsed(0); elapsed < duration; elapsed += 1s) {
+    const size_t split_count = cluster.topology.splits.get_count();
+    cluster.run_for(1s);
+    for (const ShardSplit& split : cluster.topology.splits.list_splits().subspan(split_count)) {
+      cluster.log_rates[split.child] = cluster.log_rates[split.parent] * child_percent / 100;
+      cluster.log_rates[split.parent] -= cluster.log_rates[split.child];
+    }
+  }
+}
+
+TEST(Splitting, HalvesABusyShardUntilEachPartIsBelowTheLimit) {
+  ModelCluster cluster(kShardCount);
+  cluster.log_rates[2] = 60 * kMebibyte;
+  cluster.log_rates[3] = 15 * kMebibyte;
+  run_with_divided_rates(cluster, 9min, 50);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount);
+  run_with_divided_rates(cluster, 40min, 50);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount + 3);
+  EXPECT_EQ(cluster.count_changes("splitting shard 2, which writes 61440 KiB/s"), 1);
+}
+
+TEST(Splitting, StopsAtAShardThatOnePartitionDominates) {
+  ModelCluster cluster(kShardCount);
+  cluster.log_rates[2] = 60 * kMebibyte;
+  run_with_divided_rates(cluster, 40min, 5);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount + 1);
+}
+
+TEST(Splitting, WaitsUntilTheFilesOfTheLastSplitAreRewritten) {
+  ModelCluster cluster(kShardCount);
+  cluster.stored_bytes[1] = cluster.stored_bytes[kShardCount] = 100 * kGibibyte;
+  cluster.run_for(70min);
+  EXPECT_EQ(cluster.count_changes("splitting shard 1, which stores 102400 MiB"), 1);
+  cluster.restart_controller();
+  cluster.run_for(40min);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount + 1);
+}
+
+TEST(Splitting, WaitsForAbsentNodesAndForDiskSpace) {
+  ModelCluster cluster(kShardCount, {.repair_delay = 24h, .is_balancing_enabled = false});
+  const NodeId home = cluster.topology.shards[0].replicas[0];
+  cluster.log_rates[0] = 20 * kMebibyte;
+  cluster.stored_bytes[0] = 10 * kGibibyte;
+  cluster.disk_bytes[home] = 15 * kGibibyte;
+  cluster.run_for(15min);
+  cluster.disk_bytes.clear();
+  cluster.absent_nodes.insert(cluster.get_node("singapore-1"));
+  cluster.log_rates[0] = 0;
+  cluster.run_for(10s);
+  cluster.log_rates[0] = 20 * kMebibyte;
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount);
+  cluster.absent_nodes.clear();
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount + 1);
+}
+
+TEST(Splitting, CanBeSwitchedOff) {
+  ModelCluster cluster(kShardCount, {.is_splitting_enabled = false});
+  cluster.log_rates[2] = 60 * kMebibyte;
+  cluster.run_for(15min);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount);
+}
+
+}  // namespace
+}  // namespace tideline
