@@ -52,11 +52,12 @@ The limits (64 GiB, 16 MiB/s) and the waits after a split are estimates, and wer
 ## On real processes
 
 One run: a local cluster with 10 shards, `payments` at 20,000/s on 500,000 accounts, and `split-shard --all` meanwhile. All arrivals were confirmed, and the audit passed. The machine had a load average above 300 and stalled syncs,
-so the times say little: consecutive splits were 2 to 9 s apart, and the slowest payment took 9 s. The pause on a quiet machine has not been measured.
+so the times say little: consecutive splits were 2 to 9 s apart, and the slowest payment took 9 s. In a second run, at a load average of about 100, two children had a leader 0.85 and 0.77 s after their `Split` records.
+The forks took 0.3 to 0.7 s of that. The whole pause, which includes the drain before `Split`, has not been measured on a quiet machine.
 
 ## Open
 
-- One of 1,500 seeds left a child without a leader for good. A node that had just joined led it as its learner, took a slot, and rebooted, while another site lost its disks. Probably both then count as having lost data, which rules out unanimity.
+- One of 1,500 seeds left a child without a leader for good. A node that had just joined with an empty replica of it led it as its learner, took a slot, and rebooted, while another site lost its disks. Probably both then count as having lost data, which rules out unanimity.
   That was not confirmed.
 - Fresh reads and new pins need all leaders, so they also wait for the pause of any split.
 - A snapshot read that a gateway with an old topology sends to the parent is aborted as `no_replica`, and left to the library's resend.
