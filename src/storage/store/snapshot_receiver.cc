@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "ports/chunk_demand.h"
 
 namespace tideline {
@@ -16,6 +18,8 @@ constexpr std::chrono::seconds kWaitingManifestLifetime(5);
 constexpr std::chrono::minutes kWarningInterval(1);
 // A request names the tables for this many bytes, which is more than the protocol asks for at once.
 constexpr uint64_t kMaxRequestedBytes = 32 * kSnapshotChunkBytes;
+// Checking a table takes longer than storing it, so other threads check this many beside the transfer.
+constexpr size_t kMaxCheckCount = 3;
 
 bool has_ordered_rows(const Table& table) {
   const std::unique_ptr<RowCursor> cursor = make_table_cursor({&table}, kAllKeys, /*is_sequential=*/true);
@@ -29,6 +33,38 @@ bool has_ordered_rows(const Table& table) {
 }
 
 }  // namespace
+
+// The first thread that needs the result computes it, so the transfer never waits for a queued task.
+class SnapshotReceiver::TableCheck {
+ public:
+  TableCheck(const SnapshotReceiver& receiver, TableInfo info)
+      : receiver_(receiver), info_(std::move(info)) {}
+
+  const TableInfo& get_info() const { return info_; }
+  // An error is kept for is_valid, because the transfer may have discarded the table meanwhile.
+  void run_check() {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(has_run_, true)) return;
+    try {
+      is_valid_ = receiver_.is_valid_table(info_);
+    } catch (...) {
+      error_ = std::current_exception();
+    }
+  }
+  bool is_valid() {
+    run_check();
+    if (error_) std::rethrow_exception(error_);
+    return is_valid_;
+  }
+
+ private:
+  const SnapshotReceiver& receiver_;
+  const TableInfo info_;
+  std::mutex mutex_;
+  bool has_run_ = false;
+  bool is_valid_ = false;
+  std::exception_ptr error_;
+};
 
 std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, std::string_view chunk_bytes) {
   FileChunk chunk;
@@ -50,6 +86,7 @@ std::optional<Checkpoint> SnapshotReceiver::store_chunk(EpochIndex min_index, st
   is_waiting_ = transfer_.manifest && !reserve_space();
   if (!transfer_.manifest || is_waiting_) return std::nullopt;
   for (const FileChunk::Piece& piece : chunk.pieces) store_table_piece(piece);
+  if (transfer_.missing_tables.empty()) finish_checks(0);
   if (!transfer_.missing_tables.empty()) return std::nullopt;
   return install_snapshot();
 }
@@ -154,10 +191,7 @@ void SnapshotReceiver::find_missing_tables() {
     }
     const Path path = get_table_path(directory_, info.table_id);
     needed_names.insert(path.filename());
-    IncomingTable table{info, path_exists(path) ? get_file_size(path) : 0};
-    if (finish_table(table)) return;
-    transfer_.missing_bytes += info.size - table.received_size;
-    transfer_.missing_tables.emplace(info.table_id, std::move(table));
+    add_table({info, path_exists(path) ? get_file_size(path) : 0});
   });
   for (const std::string& name : list_directory(directory_)) {
     if (!needed_names.contains(name)) remove_path(directory_ / name);
@@ -170,28 +204,45 @@ void SnapshotReceiver::store_table_piece(const FileChunk::Piece& piece) {
   File file(context_.file_system, get_table_path(directory_, piece.table_id), O_WRONLY | O_CREAT);
   file.write_bytes(piece.bytes, piece.offset);
   file.write_back(piece.offset, piece.bytes.size());
-  IncomingTable& table = entry->second;
+  IncomingTable table = std::move(transfer_.missing_tables.extract(entry).mapped());
   transfer_.missing_bytes -= table.info.size - table.received_size;
   table.received_size += piece.bytes.size();
-  if (finish_table(table)) {
-    transfer_.missing_tables.erase(entry);
-  } else {
+  add_table(std::move(table));
+}
+
+void SnapshotReceiver::add_table(IncomingTable table) {
+  if (table.received_size == 0 || table.received_size < table.info.size) {
     transfer_.missing_bytes += table.info.size - table.received_size;
+    const uint64_t table_id = table.info.table_id;
+    transfer_.missing_tables.emplace(table_id, std::move(table));
+    return;
+  }
+  const auto check = std::make_shared<TableCheck>(*this, std::move(table.info));
+  transfer_.checks.push_back(check);
+  context_.maintenance_pool.post_task([weak_check = std::weak_ptr(check)] {
+    if (const std::shared_ptr<TableCheck> pending_check = weak_check.lock()) pending_check->run_check();
+  });
+  finish_checks(kMaxCheckCount);
+}
+
+void SnapshotReceiver::finish_checks(size_t max_count) {
+  while (transfer_.checks.size() > max_count) {
+    const std::shared_ptr<TableCheck> check = std::move(transfer_.checks.front());
+    transfer_.checks.pop_front();
+    if (check->is_valid()) continue;
+    const TableInfo& info = check->get_info();
+    const Path path = get_table_path(directory_, info.table_id);
+    spdlog::warn("discarding the invalid snapshot table {}", path.string());
+    remove_path(path);
+    transfer_.missing_bytes += info.size;
+    transfer_.missing_tables.emplace(info.table_id, IncomingTable{info});
   }
 }
 
-bool SnapshotReceiver::finish_table(IncomingTable& table) {
-  if (table.received_size == 0 || table.received_size < table.info.size) return false;
-  const Path path = get_table_path(directory_, table.info.table_id);
+bool SnapshotReceiver::is_valid_table(const TableInfo& info) const {
+  const Path path = get_table_path(directory_, info.table_id);
   File(context_.file_system, path, O_WRONLY).sync_data();
-  if (table.received_size == table.info.size && is_valid_table(table.info)) return true;
-  spdlog::warn("discarding the invalid snapshot table {}", path.string());
-  remove_path(path);
-  table.received_size = 0;
-  return false;
-}
-
-bool SnapshotReceiver::is_valid_table(const TableInfo& info) {
+  if (get_file_size(path) != info.size) return false;
   TableInfo incoming_info = info;
   incoming_info.file_id = info.table_id;
   const Table table(context_, directory_, incoming_info);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -44,6 +45,7 @@ class SnapshotReceiver {
     TableInfo info;
     uint64_t received_size = 0;
   };
+  class TableCheck;
   // Maps are keyed by table_id.
   struct Transfer {
     EpochIndex index = 0;
@@ -52,6 +54,8 @@ class SnapshotReceiver {
     std::string manifest_bytes;
     std::optional<Manifest> manifest;
     std::map<uint64_t, IncomingTable> missing_tables;
+    // Of the complete tables that are not yet known to be valid, oldest first.
+    std::deque<std::shared_ptr<TableCheck>> checks;
     // The tables that the store already has. Holding them keeps their files.
     std::map<uint64_t, std::shared_ptr<Table>> local_tables;
     std::chrono::steady_clock::time_point manifest_time;
@@ -67,9 +71,12 @@ class SnapshotReceiver {
   void store_manifest_piece(const FileChunk::Piece& piece);
   void find_missing_tables();
   void store_table_piece(const FileChunk::Piece& piece);
-  // Returns true if the table is complete and valid. Removes its file if it is complete and invalid.
-  bool finish_table(IncomingTable& table);
-  bool is_valid_table(const TableInfo& info);
+  // Adds `table` to the missing ones, or starts its check if it is complete.
+  void add_table(IncomingTable table);
+  // Waits until at most `max_count` checks remain. An invalid table is removed, and missing again.
+  void finish_checks(size_t max_count);
+  // Syncs the table first. Any thread may call it.
+  bool is_valid_table(const TableInfo& info) const;
   Checkpoint install_snapshot();
   void discard_transfer();
 
