@@ -38,9 +38,9 @@ void ClusterDiskSpace::record_report(NodeId node, DiskSpace space, Time now) {
   if (space != DiskSpace::kSufficient) last_expiry_ = reports_[node].expiry;
 }
 
-DiskSpace ClusterDiskSpace::get_shard_space(const Topology::Shard& shard, Time now) const {
+DiskSpace ClusterDiskSpace::get_shard_space(const ReplicaNodes& copies, Time now) const {
   DiskSpace space = DiskSpace::kSufficient;
-  for (const NodeId node : shard.replicas) {
+  for (const NodeId node : copies) {
     if (now < reports_[node].expiry) space = std::max(space, reports_[node].space);
   }
   return space;

@@ -50,8 +50,8 @@ class ClusterDiskSpace {
   void record_report(NodeId node, DiskSpace space, Time now);
   // True if no node is short of space.
   bool is_ample(Time now) const { return now >= last_expiry_; }
-  // Returns the worst state among the replicas of `shard`.
-  DiskSpace get_shard_space(const Topology::Shard& shard, Time now) const;
+  // Returns the worst state among the `copies` of a shard.
+  DiskSpace get_shard_space(const ReplicaNodes& copies, Time now) const;
 
  private:
   struct Report {

@@ -30,7 +30,7 @@ struct WorkerServices {
                     *memory,         counters},
         commit{topology, options, node,   clock,    cluster_view, piece_limits,
                tracker,  router,  outbox, reporter, counters},
-        admission{topology, options, clock, disk_space, outbox, *memory} {
+        admission{topology, options, clock, cluster_view, disk_space, outbox, *memory} {
     outbox.set_nodes(topology);
   }
   WorkerServices(const WorkerServices&) = delete;

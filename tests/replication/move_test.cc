@@ -123,6 +123,17 @@ TEST_F(Move, IsUndoneWhenTheTopologyCancelsIt) {
   EXPECT_EQ(get_counters().copies_moved, 0);
 }
 
+TEST_F(Move, RefusesWritesForAFullOutgoingCopyButNotForAFullLearner) {
+  start_stalled_move();
+  cluster_->set_disk_space(kTokyo, DiskSpace::kLow);
+  run_for(1s);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})), "committed");
+  cluster_->set_disk_space(kFrankfurt, DiskSpace::kLow);
+  run_for(1s);
+  EXPECT_THAT(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})),
+              StartsWith("aborted"));
+}
+
 TEST_F(Move, ContinuesUnderTheNextLeader) {
   const LinkFaultId fault = start_stalled_move();
   get_node(kVirginia).crash_process();

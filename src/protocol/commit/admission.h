@@ -4,6 +4,7 @@
 #include "admission/disk_space.h"
 #include "model/limits.h"
 #include "protocol/execution/executor.h"
+#include "protocol/replication/copies.h"
 #include "protocol/replication/lag_monitor.h"
 
 namespace tideline {
@@ -13,6 +14,7 @@ struct AdmissionContext {
   const Topology& topology;
   const ProtocolOptions& options;
   const WorkerClock& clock;
+  const ClusterView& cluster_view;
   const ClusterDiskSpace& disk_space;
   const Outbox& outbox;
   NodeMemory& memory;
@@ -53,14 +55,10 @@ class Admission {
   bool lacks_disk_space(ShardId shard, bool adds_data) const {
     const Time now = context_.clock.now;
     return !context_.disk_space.is_ample(now) && shard < context_.topology.shards.size() &&
-           context_.disk_space.get_shard_space(context_.topology.shards[shard], now) >=
-               (adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
+           get_shard_space(shard) >= (adds_data ? DiskSpace::kLow : DiskSpace::kExhausted);
   }
 
-  bool has_full_disk() const {
-    return context_.disk_space.get_shard_space(context_.topology.shards[shard_], context_.clock.now) ==
-           DiskSpace::kFull;
-  }
+  bool has_full_disk() const { return get_shard_space(shard_) == DiskSpace::kFull; }
 
   // Each admit method returns Cause::kNone if it admits the work.
   // Admits a new transaction of `byte_count` at its origin. One that is not admitted waits in the FairQueue.
@@ -134,6 +132,11 @@ class Admission {
 
   static bool is_small(const Evaluation& evaluation) {
     return std::max(evaluation.effects.bytes.size(), evaluation.verdict.results.size()) <= kSmallOutputBytes;
+  }
+  // An incoming copy does not count: it waits for space, and its move can be cancelled.
+  DiskSpace get_shard_space(ShardId shard) const {
+    return context_.disk_space.get_shard_space(list_copies(context_.topology, context_.cluster_view, shard),
+                                               context_.clock.now);
   }
   NodeId get_home() const { return context_.topology.shards[shard_].replicas[0]; }
   bool is_large_send(const SendAddress& send) const;
