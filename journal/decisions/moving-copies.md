@@ -20,7 +20,7 @@ A replica took its peers from the topology, and a worker refused messages about 
 - **A bound has two kinds.** A replica whose log ended before its bound was allowed to ignore that bound in a unanimous election, as the one faulty site. A released node that is added again has an empty log and a bound, but no
   fault. With a silently restored second node and a stale third, that would have elected a log without confirmed epochs. `VoteState::promised_end` now keeps the bound that leaders have set, and no vote ignores it. The same hole
   existed, more narrowly, for a lagging copy that had acknowledged by its bound and then restarted.
-- **A release ends a known data loss.** A joined node starts like a rebuilt one. If it kept that mark until its first admission, a disk fault at another site during its first move would count as the second.
+- **A release ends a known data loss.** A joined node starts like a rebuilt one. If it kept that mark until its first admission, a disk fault at another site during its first move would count as the second. A learner that leads releases itself.
 - **The new home must have heard the other copies.** A vote counts only from a process that was heard before the election, and the outgoing leader's vote is not enough. `HistoryReply` now names its process.
 - **Adding a learner waits for nothing, and neither does replacing one that is unreachable.** Neither changes a quorum, and a shard with one copy and an arbiter has no durable epoch without it.
 - **The admission queue crashed** when a shard's home changed while a client's sends were waiting, because their flow changed its group. The first 100 seeds with moves found it.

@@ -33,6 +33,32 @@ TEST(Release, IsIgnoredUntilTheHistoriesAreCompared) {
   EXPECT_FALSE(node.replica.accepts_release(1, {3, 9}));
 }
 
+TEST(Release, EndsTheDataLossOfALearnerThatLeads) {
+  const VoterList voters{{{3, 103}, {1, 101}, {2, 102}}};
+  Membership membership = make_membership(voters, voters);
+  membership.copies = {3, 1, 2, 0};
+  std::vector<Epoch> epochs = make_default_epochs();
+  epochs.push_back(make_epoch(6, 2, {.previous_term = 2, .membership = membership}));
+  TestReplica node({.vote_state = {.term = 2, .data_loss = DataLoss::kLogLost}, .epochs = epochs});
+  node.start_pre_vote();
+  for (const bool is_pre_vote : {true, false}) {
+    for (const NodeId voter : {1, 2}) node.receive_message(voter, make_grant(3, is_pre_vote, 100 + voter));
+  }
+  for (int count = 0; count < 2; ++count) node.sync_log();
+  ASSERT_EQ(node.get_status().role, Role::kLeader);
+  node.replica.on_heartbeat();
+  EXPECT_TRUE(node.get_status().is_recovering);
+
+  for (const NodeId voter : {1, 2}) {
+    node.receive_message(
+        voter, FollowerStatus{
+                   .term = 3, .match_index = 7, .synced_index = 7, .identity = make_identity(100 + voter)});
+  }
+  node.sync_log();
+  node.replica.on_heartbeat();
+  EXPECT_FALSE(node.get_status().is_recovering);
+}
+
 TEST(PromisedBound, HoldsInAReplicaThatLacksItsEpochs) {
   for (const LogEnd bound : {LogEnd{2, 7}, LogEnd{2, 9}}) {
     TestReplica node({.vote_state = {.term = 2, .min_log_end = bound, .promised_end = {2, 7}}, .epochs = {}});

@@ -66,6 +66,9 @@ std::optional<Voter> LeaderQuorum::find_voter(NodeId node) const {
 
 void LeaderQuorum::plan_move(MoveProgress progress) {
   planned_move_.reset();
+  // A learner that leads gets no status, and must not take a slot with the mark of an empty disk.
+  if (is_membership_durable() && std::ranges::count(get_membership().list_voter_nodes(), context_.node) == 0)
+    replica_.incarnation.record_release({builder_.get_term(), get_last_change_index()});
   progress.is_membership_stable &= is_membership_durable() && !get_membership().is_joint();
   std::optional<CopyChange> change = plan_copy_change(context_, replica_.shard, get_membership(), progress);
   if (!change) return;
