@@ -11,8 +11,8 @@
 namespace tideline {
 namespace {
 
-constexpr size_t kMaxSendBatchBytes = size_t{15} << 10;
-constexpr size_t kSendBatchCapacity = kMaxSendBatchBytes + 1024;
+constexpr size_t kMaxSendBatchBytes = size_t{14} << 10;
+constexpr size_t kSendBatchCapacity = kMaxSendBatchBytes + 2048;
 // The memory of a batch was last read on another core, so it is fetched this far ahead of the writes.
 constexpr size_t kPrefetchBytes = 512;
 constexpr size_t kMaxPrefetchedAnswerBytes = size_t{8} << 10;
@@ -147,13 +147,13 @@ void Dispatcher::start_attempt(uint32_t slot, const Transaction& transaction) {
   const PendingSend& send = sends_[slot];
   const uint16_t worker_index = runtime_.get_worker_index(send.origin);
   SendBatch& batch = open_batches_[worker_index];
-  if (batch.sends.empty()) batch.sends.reserve(kSendBatchCapacity);
+  if (batch.sends.is_empty()) batch.sends.reserve_tail(kSendBatchCapacity);
   // Even if the client declines it, a provisional answer tells the window the size of the results early.
   append_encoded(batch.sends, SendHeader{slot, send.origin, send.sink->get_client_id(),
                                          !send.is_final_only || send.has_results, send.is_final_only});
   append_delimited(batch.sends, transaction);
-  prefetch_bytes(batch.sends.data() + batch.sends.size(), kPrefetchBytes);
-  if (batch.sends.size() >= kMaxSendBatchBytes) submit_batch(worker_index);
+  prefetch_bytes(batch.sends.get_view().end(), kPrefetchBytes);
+  if (batch.sends.get_size() >= kMaxSendBatchBytes) submit_batch(worker_index);
 }
 
 bool Dispatcher::may_resend(const PendingSend& send) const {
@@ -228,7 +228,7 @@ void Dispatcher::cancel_abandoned_reads(Time now) {
 void Dispatcher::submit_batches() {
   for (size_t worker_index = 0; worker_index < open_batches_.size(); ++worker_index) {
     const SendBatch& batch = open_batches_[worker_index];
-    if (!batch.sends.empty() || !batch.cancelled_slots.empty()) submit_batch(worker_index);
+    if (!batch.sends.is_empty() || !batch.cancelled_slots.empty()) submit_batch(worker_index);
   }
 }
 
@@ -266,6 +266,8 @@ void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
     sends_[slot].has_waits = true;
     slow_request_log_.add_waits(slot, waits);
   }
+  // Freeing a request writes to it.
+  for (const uint32_t slot : batch.slots) prefetch_memory(sends_[slot].request.get());
   Decoder decoder(answers);
   for (const uint32_t slot : batch.slots) {
     Answer answer;

@@ -8,6 +8,7 @@
 #include "server/frontend/stream_call.h"
 #include "server/frontend/unary_call.h"
 #include "server/runtime/named_thread.h"
+#include "server/runtime/process_allocator.h"
 
 namespace tideline {
 namespace {
@@ -45,6 +46,7 @@ FrontendThread::~FrontendThread() {
 
 void FrontendThread::run_loop() {
   set_time_slice(kIoTimeSlice);
+  prefer_huge_pages();
   TickClock& tick_clock = environment_.runtime.get_tick_clock();
   IterationPacer pacer;
   while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {

@@ -24,7 +24,7 @@ struct SendHeader {
 
 struct SendBatch {
   uint16_t frontend_index = 0;
-  std::string sends;
+  ByteBuffer sends;
   // The slots of read-only sends that nobody waits for. The worker cancels them after it has taken `sends`,
   // and before a later batch can reuse a slot.
   std::vector<uint32_t> cancelled_slots;

@@ -23,7 +23,7 @@ uint64_t make_request_key(uint16_t frontend_index, uint32_t slot) {
 }
 
 void submit_sends(Worker& worker, const SendBatch& batch) {
-  for (Decoder decoder(batch.sends); !decoder.is_empty();) {
+  for (Decoder decoder(batch.sends.get_view()); !decoder.is_empty();) {
     SendHeader header;
     std::string_view transaction;
     TIDELINE_CHECK(decoder.read(header, transaction));

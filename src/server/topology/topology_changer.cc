@@ -51,8 +51,9 @@ bool TopologyChanger::can_continue(Time deadline) const {
 std::optional<std::string> TopologyChanger::execute_transaction(const Transaction& transaction,
                                                                 Time deadline) {
   const uint16_t queue_index = runtime_.get_system_queue_index();
-  runtime_.get_worker(runtime_.get_worker_index(0))
-      .post_sends({queue_index, encode(SendHeader{.slot = ++last_slot_, .origin = 0}, encode(transaction))});
+  SendBatch batch{queue_index};
+  append_encoded(batch.sends, SendHeader{.slot = ++last_slot_, .origin = 0}, encode(transaction));
+  runtime_.get_worker(runtime_.get_worker_index(0)).post_sends(std::move(batch));
   std::optional<std::string> final_answer;
   while (!final_answer && can_continue(deadline)) {
     std::this_thread::sleep_for(kAnswerPollInterval);
