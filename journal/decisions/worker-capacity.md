@@ -45,7 +45,7 @@ Each row is relative to the one above it. The comparisons repeat within about 1%
 |---|---|---|
 | With `HugePageHeap` | 34,600 | |
 | `RowExpander` reads effects straight into rows, and copies a request's header. A deferred write set keeps its effects without encoding them again. Arenas prefetch 1 KiB ahead | 33,700 | -1 to -3% |
-| LZ4 pauses unless it saves an eighth, instead of 3%. Open records are built in their slots. The splitter routes the first partition once | About 32,600 | -1 to -2% |
+| LZ4 pauses unless it saves an eighth, instead of 3%. Open records are built in their slots. The splitter routes the first partition once | 32,400 | -1 to -2% |
 | The row cache prefetches two slots instead of three | | 0 to -1% |
 
 Together with the larger blocks, these took 8 and 9% off the hot worker of `merchant`. The pause of LZ4 costs 1% more WAN bytes in `payments`, and 3% in `merchant`.
@@ -57,6 +57,47 @@ A checkpoint encoded the open records into one growing string, with two passes f
 A quarter of their time was cache misses, mostly on the benchmark's own state of a request when an answer arrives. Answers now wait for a batch of 16, with the time of their arrival, and are prefetched together.
 The callbacks fell from 5.5 to 1.4% of a generator's samples at 60,000/s (one run each). A prefetch hint in the library's `Callbacks` would spare the copy of each result, but was not worth a public field.
 
+## The front end
+
+It encoded each send into a string, with three passes over its fields. It now takes a bound and one pass, keeps its slots in huge pages, and prefetches a request's copy before freeing it.
+These were not measured apart. At saturation its threads took 1.7 instead of 1.9 µs, and 2.6 instead of 2.8 µs in `transfers`.
+
+## The whole cluster
+
+32 quiet cores ran the build before `HugePageHeap`, and one with all changes of this entry, alternately. Each figure is one run of 9 s. The second build also has other changes of the same days,
+among them publications on demand and the routing in the client library.
+
+| Case | Before | After | Target |
+|---|---|---|---|
+| `payments` at 1,100,000/s: server CPU; the workers' part | 18.7; 12.0 µs | 17.7; 11.1 µs | 10 µs |
+| The same: excess p50; p99 | 21; 38 ms | 17; 28 ms | |
+| The same: generators | 3.9 µs | 3.9 µs | |
+| `payments`, 1,550,000/s offered: confirmed | 1,235,000/s | 1,285,000/s | 2,000,000/s |
+| `merchant`, 4 million accounts, 300,000/s offered: confirmed; server CPU | 241,000/s; 38 µs | 276,000/s; 32 µs | 300,000/s |
+| `transfers` on five cores, 100,000 accounts, at 170,000/s: server CPU; the workers' part | 22.1; 15.8 µs | 21.0; 14.3 µs | About 260,000/s |
+
+**All targets are missed.** The workers gained 8 to 10%, where the replay had promised 17%: its one thread has the working sets of five workers, and so overstates page walks.
+The generators' gain did not show. The earlier build varies between machines by as much as this gain, from 17.2 to 19.0 µs at 1,100,000/s, so only alternating runs compare.
+In `transfers`, both builds kept up with 170,000/s on full cores, with a p99 excess near 100 ms. Offered 200,000/s, an earlier build confirmed only about 110,000/s. That collapse under overload was not addressed, nor measured again.
+
+## What remains
+
+| µs per transaction of `payments` | Now | Roofline | Why it stays |
+|---|---|---|---|
+| Workers | 11.1 | 2.5 | 32,400 instructions, and 140 misses of a simulated 2 MiB cache. Applying the log on three copies is over a third of the instructions, and about a quarter of the time |
+| Flushes | About 3 | 1.7 | Sorting is a third, and encoding columns a fifth. Three copies each build the same tables |
+| Front end | 1.7 | 0.7 | It parses, validates and encodes each operation |
+| Log, transport and scans | About 1.5 | 0.7 | System calls and wake-ups |
+| Generators | 3.9 | | They share the machine, so they take a sixth of its capacity |
+
+Not built, with estimated gains:
+
+- **Followers that receive finished tables** would save about 3.5 µs. They would have no rows for snapshot reads or a failover until they had replayed the log since the last table.
+- **A leader that keeps its plain records** would skip a third of the unpacking, 1,000 instructions, but read 184 cold bytes instead of 56, and need the decoder's state for each checkpoint.
+- **One record for a decider's writes and commit, and one `Close` for many** would save 1,200 instructions. It changes the format that the archive and the feed read.
+- **Passing a piece's encoded rows to the store in one call** would save 1,800 instructions.
+- **A path for credits to a hot account** would save 3,000 of the hot worker's 23,500.
+
 ## What did not work
 
 | Option | Result |
@@ -65,6 +106,7 @@ The callbacks fell from 5.5 to 1.4% of a generator's samples at 60,000/s (one ru
 | `-march=x86-64-v3`, link-time optimization, no frame pointer and no SLP vectorizer, all together | -2 to -7%. That does not pay for excluding older processors, and for link-time optimization in every test program |
 | Batches of 48 pieces instead of 16 | +1 to +6%. They overlap more misses, but the pieces no longer fit the first-level cache |
 | Batches of 8 | +1 to +2% |
+| Prefetching the counters of 88 shards instead of 24 before a large epoch, and less inlining in `create_writes` | 0 to -1% |
 
 - Wrong guess: that the code leaves the cache between ticks, and its misses are a large fixed cost. Halving the tick of 2.4 ms costs only 7 to 12%, epochs included.
 - Wrong guess: that time follows instructions. The second row above removed 3% of them from the costliest function, and a visible stall, for 1 to 3%.
