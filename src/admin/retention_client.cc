@@ -212,16 +212,9 @@ void check_policy_change(const ClusterRetention& current, const RetentionPolicy&
     throw std::runtime_error(fmt::format("the cluster would have had {} history prefixes; the limit is {}",
                                          horizons.history.size(), kMaxHistoryPrefixCount));
   }
-  const Duration age = current.untimed_write_age.value_or(Duration::max());
-  if (policy.request_id_duration_us != 0 && current.horizons.request_ids.clock == 0 &&
-      age < RetentionClient::kUntimedWriteWindow) {
-    throw std::runtime_error(
-        fmt::format("a write without a request time arrived {}s ago, and a retention of request ids would "
-                    "answer such writes as "
-                    "EXPIRED. Give every write a UUIDv7 as its id, or a request_time, and repeat this "
-                    "command after {} without one",
-                    age / std::chrono::seconds(1), format_duration(RetentionClient::kUntimedWriteWindow)));
-  }
+  if (current.horizons.request_ids.clock != 0) return;
+  if (const std::string error = find_untimed_write_error(policy, current.untimed_write_age); !error.empty())
+    throw std::runtime_error(error);
 }
 
 }  // namespace tideline

@@ -41,9 +41,6 @@ struct ClusterRetention {
 
 class RetentionClient {
  public:
-  // Writes without a request time prevent the retention of request ids for this long.
-  static constexpr Duration kUntimedWriteWindow = std::chrono::minutes(1);
-
   // The arguments are those of AdminClient. It asks `endpoints` for the other nodes.
   explicit RetentionClient(const ClusterConfig& config, const std::string& identity = "");
   RetentionClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory,

@@ -23,6 +23,18 @@ std::string find_nesting_error(const RetentionPolicy& policy, const HistoryPolic
   return {};
 }
 
+std::string find_untimed_write_error(const RetentionPolicy& policy,
+                                     std::optional<Duration> untimed_write_age) {
+  if (policy.request_id_duration_us == 0 || !untimed_write_age || *untimed_write_age >= kUntimedWriteWindow)
+    return {};
+  return fmt::format(
+      "a write without a request time arrived {}s ago, and a retention of request ids would answer such "
+      "writes "
+      "as EXPIRED. Give every write a UUIDv7 as its id, or a request_time, and repeat this command after {}s "
+      "without one",
+      *untimed_write_age / std::chrono::seconds(1), kUntimedWriteWindow / std::chrono::seconds(1));
+}
+
 std::string find_policy_error(const RetentionPolicy& policy) {
   if (is_too_short(policy.request_id_duration_us)) return "the retention of request ids must be at least 1s";
   if (is_too_short(policy.result_duration_us)) return "the retention of results must be at least 1s";

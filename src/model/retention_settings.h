@@ -2,10 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/codec.h"
+#include "base/time.h"
 
 namespace tideline {
 
@@ -44,6 +46,14 @@ constexpr size_t kMaxHistoryPrefixCount = 64;
 std::string find_nesting_error(const RetentionPolicy& policy, const HistoryPolicy& inner);
 // Returns the field, the value and the limit if `policy` is invalid, and otherwise an empty string.
 std::string find_policy_error(const RetentionPolicy& policy);
+
+// A write without a request time prevents the start of a retention of request ids for this long.
+constexpr Duration kUntimedWriteWindow = std::chrono::minutes(1);
+
+// For a cluster in which no request id has expired yet. Returns an empty string unless `policy` would refuse
+// writes like the one that lacked a request time `untimed_write_age` ago.
+std::string find_untimed_write_error(const RetentionPolicy& policy,
+                                     std::optional<Duration> untimed_write_age);
 
 struct RetentionSettings {
   RetentionPolicy policy;

@@ -12,7 +12,9 @@ struct RetentionUpdate {
   static constexpr MessageSchema kSchema{120, Route::kLeader, Lane::kControl, Relay::kAllowed, kVersion5};
 
   RetentionSettings settings;
-  TIDELINE_FIELDS(settings)
+  // What remains of kUntimedWriteWindow after the last write without a request time that any leader got.
+  uint32_t untimed_window_us = 0;
+  TIDELINE_FIELDS(settings, untimed_window_us)
 };
 
 using RetentionMessages = MessageList<RetentionUpdate>;

@@ -7,6 +7,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kUpdateInterval = std::chrono::seconds(1);
+constexpr Duration kMaxHopDelay = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -17,6 +18,10 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
 }
 
 void RetentionKeeper::handle_update(const RetentionUpdate& update) {
+  // The delay of a message would make the write seem more recent at each hop.
+  if (const Duration window = std::min(Duration(update.untimed_window_us), kUntimedWriteWindow);
+      window.count() > 0)
+    record_untimed_write(clock_.now + window - kUntimedWriteWindow - kMaxHopDelay);
   if (!adopt_settings(update.settings, clock_.wall_clock, record_)) return;
   next_update_time_ = Time::min();
   request_record();
@@ -25,13 +30,9 @@ void RetentionKeeper::handle_update(const RetentionUpdate& update) {
 void RetentionKeeper::on_heartbeat() {
   const Time now = clock_.now;
   check_.min_stamp_clock = builder_.get_clock();
-  if (std::exchange(check_.has_untimed_write, false)) untimed_write_time_ = now;
+  if (std::exchange(check_.has_untimed_write, false)) record_untimed_write(now);
+  if (now >= next_update_time_) send_update();
   if (record_.settings == RetentionSettings()) return;
-  if (now >= next_update_time_) {
-    next_update_time_ = now + kUpdateInterval;
-    router_.send_to_leader((builder_.get_shard() + 1) % topology_.shards.size(),
-                           RetentionUpdate{record_.settings});
-  }
   const std::optional<Duration> interval = get_advance_interval(record_.settings.policy);
   // These records bypass admission, so they would otherwise outrun a slow replication without limit.
   const bool is_previous_applied = applied_state_.get_retention().horizons.clock >= record_.horizons.clock;
@@ -51,6 +52,22 @@ void RetentionKeeper::on_heartbeat() {
 std::optional<Duration> RetentionKeeper::get_untimed_write_age() const {
   if (check_.has_untimed_write) return Duration(0);
   return untimed_write_time_ ? std::optional(clock_.now - *untimed_write_time_) : std::nullopt;
+}
+
+void RetentionKeeper::record_untimed_write(Time time) {
+  if (!untimed_write_time_ || time - *untimed_write_time_ > kUntimedWriteWindow / 2)
+    next_update_time_ = Time::min();
+  untimed_write_time_ = std::max(untimed_write_time_.value_or(time), time);
+}
+
+void RetentionKeeper::send_update() {
+  RetentionUpdate update{record_.settings};
+  if (const std::optional<Duration> age = get_untimed_write_age();
+      age && *age < kUntimedWriteWindow && record_.horizons.request_ids.clock == 0)
+    update.untimed_window_us = static_cast<uint32_t>((kUntimedWriteWindow - *age).count());
+  if (update.untimed_window_us == 0 && update.settings == RetentionSettings()) return;
+  next_update_time_ = clock_.now + kUpdateInterval;
+  router_.send_to_leader((builder_.get_shard() + 1) % topology_.shards.size(), update);
 }
 
 void RetentionKeeper::request_record() {

@@ -32,10 +32,12 @@ class RetentionKeeper {
     if (is_record_due_) append_record();
   }
 
-  // Returns how long ago this leader last got a write without a request time, if it has.
+  // Returns how long ago this leader, or one before it in the ring, last got a write without a request time.
   std::optional<Duration> get_untimed_write_age() const;
 
  private:
+  void record_untimed_write(Time time);
+  void send_update();
   void request_record();
   void append_record();
 

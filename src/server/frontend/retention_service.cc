@@ -36,6 +36,31 @@ class RetentionService final : public v1::Retention::Service {
   grpc::Status GetRetention(grpc::ServerContext* context, const v1::GetRetentionRequest* request,
                             v1::NodeRetention* response) override {
     if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
+    return describe_node(response);
+  }
+
+  grpc::Status UpdateRetention(grpc::ServerContext* context, const v1::UpdateRetentionRequest* request,
+                               v1::UpdateRetentionResponse* /*response*/) override {
+    if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
+    if (const auto access = authorizer_.check_writer(*context, CertificateRole::kAdmin, "");
+        !access.status.ok())
+      return access.status;
+    RetentionSettings settings;
+    if (!decode(request->settings(), settings))
+      return {grpc::StatusCode::INVALID_ARGUMENT, "settings is malformed"};
+    if (const std::string error = find_policy_error(settings.policy); !error.empty())
+      return {grpc::StatusCode::INVALID_ARGUMENT, error};
+    if (grpc::Status status = check_untimed_writes(settings.policy); !status.ok()) return status;
+    log_event("retention update requested", {{"policy_version", settings.policy.version},
+                                             {"purge_clock", settings.purge_clock},
+                                             {"erasure_clock", settings.erasure_clock},
+                                             {"client", context->peer()}});
+    runtime_.get_worker(0).post_task([settings](Worker& worker) { worker.request_retention(settings); });
+    return grpc::Status::OK;
+  }
+
+ private:
+  grpc::Status describe_node(v1::NodeRetention* response) {
     const size_t shard_count = runtime_.get_current_topology()->shards.size();
     response->set_shard_count(static_cast<uint32_t>(shard_count));
     // None for a replica whose store is being rebuilt.
@@ -62,26 +87,24 @@ class RetentionService final : public v1::Retention::Service {
     return grpc::Status::OK;
   }
 
-  grpc::Status UpdateRetention(grpc::ServerContext* context, const v1::UpdateRetentionRequest* request,
-                               v1::UpdateRetentionResponse* /*response*/) override {
-    if (grpc::Status status = check_call(*context, request->cluster_id()); !status.ok()) return status;
-    if (const auto access = authorizer_.check_writer(*context, CertificateRole::kAdmin, "");
-        !access.status.ok())
-      return access.status;
-    RetentionSettings settings;
-    if (!decode(request->settings(), settings))
-      return {grpc::StatusCode::INVALID_ARGUMENT, "settings is malformed"};
-    if (const std::string error = find_policy_error(settings.policy); !error.empty())
-      return {grpc::StatusCode::INVALID_ARGUMENT, error};
-    log_event("retention update requested", {{"policy_version", settings.policy.version},
-                                             {"purge_clock", settings.purge_clock},
-                                             {"erasure_clock", settings.erasure_clock},
-                                             {"client", context->peer()}});
-    runtime_.get_worker(0).post_task([settings](Worker& worker) { worker.request_retention(settings); });
-    return grpc::Status::OK;
+  // The leaders tell each other of such writes, so those of this node know of all.
+  grpc::Status check_untimed_writes(const RetentionPolicy& policy) {
+    if (policy.request_id_duration_us == 0) return grpc::Status::OK;
+    v1::NodeRetention node;
+    if (grpc::Status status = describe_node(&node); !status.ok()) return status;
+    bool has_leader = false;
+    Duration age = Duration::max();
+    for (const v1::NodeRetention::Replica& replica : node.replicas()) {
+      if (Horizons horizons; decode(replica.horizons(), horizons) && horizons.request_ids.clock != 0)
+        return grpc::Status::OK;
+      has_leader |= replica.has_leader_clock();
+      if (replica.has_untimed_write_age_us()) age = std::min(age, Duration(replica.untimed_write_age_us()));
+    }
+    if (!has_leader) return {grpc::StatusCode::UNAVAILABLE, "the node leads no shard"};
+    const std::string error = find_untimed_write_error(policy, age);
+    return error.empty() ? grpc::Status::OK : grpc::Status(grpc::StatusCode::FAILED_PRECONDITION, error);
   }
 
- private:
   grpc::Status check_call(const grpc::ServerContext& context, const std::string& cluster_id) const {
     grpc::Status status = authorizer_.check_caller(context, CertificateRole::kAdmin).status;
     if (!status.ok()) return status;
