@@ -38,12 +38,14 @@ std::string describe_unexpected_node(const v1::NodeStatus& status) {
   return fmt::format("node {} of cluster {} answers there", status.node_name(), status.cluster_id());
 }
 
-// Calls `list_causes` until it returns no cause of further waiting.
+// Calls `list_causes` until it returns no cause of further waiting. It may advance `*start_time`, from which
+// the timeout then counts.
 void poll_until_done(Duration timeout, std::string_view goal,
-                     const std::function<std::vector<std::string>()>& list_causes) {
-  const auto deadline = Clock::now() + timeout;
+                     const std::function<std::vector<std::string>()>& list_causes,
+                     const Clock::time_point* start_time = nullptr) {
+  const Clock::time_point call_time = Clock::now();
   for (auto causes = list_causes(); !causes.empty(); causes = list_causes()) {
-    if (Clock::now() >= deadline) {
+    if (Clock::now() - (start_time != nullptr ? *start_time : call_time) >= timeout) {
       if (causes.size() > kMaxReportedCauseCount) {
         causes[kMaxReportedCauseCount] = fmt::format("and {} more", causes.size() - kMaxReportedCauseCount);
         causes.resize(kMaxReportedCauseCount + 1);
@@ -458,11 +460,13 @@ void AdminClient::flush_write_buffers(Duration timeout) const {
 }
 
 std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<ShardId>& shards,
-                                                             Duration timeout) const {
+                                                             Duration timeout,
+                                                             const ComparisonProgress& progress) const {
   std::map<ShardId, PendingComparison> pending;
   for (const ShardId shard : shards) pending.try_emplace(shard);
   std::vector<ReplicaComparison> comparisons;
-  poll_until_done(timeout, "digests", [&] {
+  Clock::time_point start_time = Clock::now();
+  const auto advance_comparisons = [&] {
     const ClusterStatus status = collect_status();
     if (status.shards.empty()) return list_causes_of_missing_shards(status);
     if (pending.empty()) {
@@ -473,6 +477,12 @@ std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<S
       if (comparison) comparisons.push_back(*comparison);
       entry = comparison ? pending.erase(entry) : std::next(entry);
     }
+    std::vector<ShardId> pending_shards;
+    for (const auto& [shard, state] : pending) {
+      pending_shards.push_back(shard);
+      if (progress.extends_timeout && is_computing_digest(status.shards[shard])) start_time = Clock::now();
+    }
+    if (progress.on_poll) progress.on_poll(comparisons, pending_shards);
     std::vector<std::string> causes = status.list_problems();
     const bool has_only_healthy_endpoints = !topology_ && causes.empty();
     DigestSlots slots(status, pending);
@@ -495,7 +505,8 @@ std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<S
       if (!std::exchange(state.is_requested, true)) slots.take_slots(report);
     }
     return pending.empty() ? std::vector<std::string>() : causes;
-  });
+  };
+  poll_until_done(timeout, "digests", advance_comparisons, &start_time);
   std::ranges::sort(comparisons, {}, &ReplicaComparison::shard);
   return comparisons;
 }

@@ -31,6 +31,14 @@ struct ReplicaComparison {
   bool are_equal() const;
 };
 
+struct ComparisonProgress {
+  // Receives, after each poll, the comparisons so far and the other shards.
+  std::function<void(const std::vector<ReplicaComparison>&, const std::vector<ShardId>& pending_shards)>
+      on_poll;
+  // The timeout then counts only from the last poll at which a replica was computing a digest.
+  bool extends_timeout = false;
+};
+
 class AdminClient {
  public:
   // With TLS, the client authenticates with the admin certificate `identity` (empty: "admin") in
@@ -66,7 +74,8 @@ class AdminClient {
 
   // Has the three replicas of each of `shards` (empty: all shards) compute a new digest of their rows at one
   // epoch. It works under load, and needs all three replicas.
-  std::vector<ReplicaComparison> compare_replicas(const std::vector<ShardId>& shards, Duration timeout) const;
+  std::vector<ReplicaComparison> compare_replicas(const std::vector<ShardId>& shards, Duration timeout,
+                                                  const ComparisonProgress& progress = {}) const;
 
   // Returns once no node has a row in a write buffer, which needs a pause in the writes.
   void flush_write_buffers(Duration timeout) const;

@@ -1,5 +1,5 @@
 // `tideline status`, `move-leader` and `compare-replicas`.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <thread>
@@ -16,6 +16,8 @@ namespace tideline {
 namespace {
 
 constexpr Duration kWatchInterval = std::chrono::seconds(1);
+constexpr Duration kIdleComparisonTimeout = std::chrono::minutes(10);
+constexpr Duration kComparisonReportInterval = std::chrono::seconds(30);
 constexpr char kClearScreen[] = "\033[H\033[2J";
 
 struct StatusFlags {
@@ -37,7 +39,7 @@ struct MoveLeaderFlags {
 struct CompareFlags {
   ConnectionFlags connection;
   std::vector<ShardId> shards;
-  Duration timeout = std::chrono::minutes(10);
+  std::optional<Duration> timeout;
 };
 
 ClusterStatus wait_until_healthy(const AdminClient& client, const StatusFlags& flags) {
@@ -77,7 +79,30 @@ void run_move_leader(const MoveLeaderFlags& flags) {
 }
 
 void run_compare_replicas(const CompareFlags& flags) {
-  const auto comparisons = make_admin_client(flags.connection).compare_replicas(flags.shards, flags.timeout);
+  auto report_time = std::chrono::steady_clock::now();
+  // Empty until a shard is known to be equal.
+  std::string continuation;
+  const auto report_progress = [&](const std::vector<ReplicaComparison>& comparisons,
+                                   std::vector<ShardId> shards) {
+    const size_t shard_count = comparisons.size() + shards.size();
+    for (const ReplicaComparison& comparison : comparisons) {
+      if (!comparison.are_equal()) shards.push_back(comparison.shard);
+    }
+    if (shards.size() < shard_count)
+      continuation = fmt::format("; to resume, pass the shards {}", fmt::join(shards, " "));
+    if (std::chrono::steady_clock::now() - report_time < kComparisonReportInterval) return;
+    report_time = std::chrono::steady_clock::now();
+    print_error(fmt::format("compared {} of {} shards{}", comparisons.size(), shard_count, continuation));
+  };
+  std::vector<ReplicaComparison> comparisons;
+  try {
+    comparisons = make_admin_client(flags.connection)
+                      .compare_replicas(flags.shards, flags.timeout.value_or(kIdleComparisonTimeout),
+                                        {report_progress, /*extends_timeout=*/!flags.timeout});
+  } catch (const std::runtime_error& error) {
+    if (continuation.empty()) throw;
+    throw std::runtime_error(error.what() + continuation);
+  }
   size_t mismatch_count = 0;
   for (const ReplicaComparison& comparison : comparisons) {
     if (comparison.are_equal()) continue;
@@ -121,7 +146,9 @@ void add_admin_commands(CLI::App& app) {
       *app.add_subcommand("compare-replicas", "Compare the replicas of shards; exit 1 if they differ");
   compare.add_option("SHARD", compare_flags->shards, "Shard numbers (default: all)");
   compare_flags->connection.add_options(compare);
-  add_duration_option(compare, "--timeout", compare_flags->timeout, "How long to wait");
+  add_duration_option(
+      compare, "--timeout", [flags = compare_flags.get()](Duration timeout) { flags->timeout = timeout; },
+      "How long to wait (default: until no replica has been reading for 10m)");
   compare.callback([=] { run_compare_replicas(*compare_flags); });
 }
 

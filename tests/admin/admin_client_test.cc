@@ -281,7 +281,14 @@ TEST_F(AdminClientTest, IgnoresOldDigestsAndRepeatsALostRequest) {
     set_digests(9, {2, 2, 3});
     return grpc::Status::OK;
   });
-  const std::vector<ReplicaComparison> comparisons = AdminClient(config_).compare_replicas({}, 60s);
+  std::vector<std::pair<size_t, size_t>> counts;
+  const auto record_counts = [&](const auto& finished, const auto& pending_shards) {
+    counts.emplace_back(finished.size(), pending_shards.size());
+  };
+  const std::vector<ReplicaComparison> comparisons =
+      AdminClient(config_).compare_replicas({}, 60s, {record_counts});
+  EXPECT_EQ(counts.front(), std::pair(size_t{0}, comparisons.size()));
+  EXPECT_EQ(counts.back(), std::pair(comparisons.size(), size_t{0}));
   ASSERT_EQ(comparisons.size(), 1);
   EXPECT_EQ(comparisons[0].epoch_index, 9);
   EXPECT_FALSE(comparisons[0].are_equal());
