@@ -64,9 +64,8 @@ Sizes are the sums over all five nodes, in MiB. The load began at about second 3
 
 ## Open
 
-- The refusal while writes lack a time is a check of the command. A leader forgets the last such write when it changes.
+- The refusal while writes lack a time rests on the memory of the leaders, which a restart of all of them loses. Logging it was rejected: a cluster without a retention would then have its records.
 - A purge does not wait for a node that is down, which then needs snapshots.
 - The files of a discarded damaged store, and a partly received snapshot, are not purged. They go when the rebuild ends.
 - A resend that fills an `id_partition` can copy results into a shard's log just after that shard's purge, if the shard of the original row has a lower horizon.
-- The storage simulator has no horizons, so crashes within an expiry or a requested purge are tested only by one restart in `ExpiryTest`, and by `tideline chaos`.
 - The libraries have no `delete_range`; only the command has the loop.

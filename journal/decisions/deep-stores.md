@@ -1,0 +1,94 @@
+# Stores that stay level as they deepen
+
+Shards of 3.5 GB showed four cliffs: a node that had missed 65 MB received 3.9 GB, random request ids halved the throughput once their filters exceeded memory, a follower fell out of the log
+behind one long merge, and a shard had 2,003 files. All times below are from a machine with load averages of 50 to 170 on 32 cores, unless stated, and each is one run. Counts repeat; times do not.
+
+## Catch-up
+
+The log is shared by all shards, has 16 bytes of index for each epoch, and is read whole at each start. So simply keeping more of it fails three times.
+
+| Option | Verdict |
+|---|---|
+| Keep old segments, with an index on disk | A shard has a small epoch in every other frame, so its catch-up reads the whole log in random pages, once for each shard. One lagging shard keeps the log of all. A start needs a second kind of segment |
+| Send only the runs that are newer than the copy's checkpoint | Replicas merge on their own, so a merge across that checkpoint spoils it |
+| **Copy the needed epochs to per-shard files when a segment is recycled** | One more read and write of the log, only during an outage. Reads are sequential, memory has one entry for each file, and recovery is unchanged |
+
+Checkpoints cover these epochs, so the files are a cache: they are not synced, and damage ends in a snapshot. They also replaced the rule that let the log grow during a snapshot transfer, whose index could
+reach its limit and force a second snapshot.
+
+There is no setting. The files go when they exceed the shard's tables, since a snapshot is then the smaller transfer, or half of the spare disk space. A purge drops them, so an erasure waits for no absent node's log.
+
+In a local cluster with a `log_retention` of 4 MiB, a node that was down for 15 s at 15,000/s installed no snapshot. From its start to the end of the run it received 65 MiB and logged 46 MiB, both with the live traffic.
+An outage of 20 minutes was not run.
+
+## Merges of three sizes
+
+A family ran one merge at a time, and found its inputs again by their distance from the oldest run. Now a merge claims its inputs by the id of their first table, and a merge of a smaller size may take newer runs meanwhile.
+Each size has its own threads. A thread reserved for small merges would not have sufficed, because the family itself was blocked.
+
+The pace rises only for runs of about the size of a merge's inputs. Counting all newer runs would run every large merge at full speed.
+
+The first version planned again, when its thread started, within the limit of its size. The part of a large window that fits on a full disk is small, but was then not found, and the job was queued forever.
+
+## Filters
+
+A split-block filter sets one bit in each of eight words, so any subset of the words is a filter too. Of 16 bits per id, each word costs 2 and passes 42% of the absent ids. A store therefore keeps as many words of each table as
+minimize the expected reads: all of a small run's, and few of a large one's. That needs no new format, and shrinking reads nothing. Folding blocks together was the alternative, and passes 32% at 4 bits, where two words pass 17%.
+
+Filters of ids that every write tests may take three quarters of the row caches. Both live in one pool of blocks, because that pool returns nothing to the system. When that is not enough, a leader merges its poorly filtered
+runs three at a time, if that saves a tenth of a read per id.
+
+    build/storage_benchmark DIRECTORY --replicas 1 --accounts 40000 --rate 100000 --opaque --random-ids \
+      --memory 48MB --log-retention 64MB --interval 20 --intervals 10
+
+One leader, with its pages in the page cache. Both versions ran at the same time. CPU is in us per transaction, for three such leaders, without the log.
+
+| Tables; their ratio to the memory | 160 MiB; 3 | 480 MiB; 10 | 1,420 MiB; 30 | 1,580 MiB; 33 |
+|---|---|---|---|---|
+| Random ids, before: file reads per transaction | 0.02 | 1.34 | 12.8 | 2.3, just after a merge |
+| After | 0.02 | 0.05 | 0.23 | 0.34 |
+| Before: read threads; worker | 2.9; 5.8 | 61; 12.5 | 213; 15.4 | 54; 10.9 |
+| After | 3.0; 5.8 | 6.5; 10.1 | 10.9; 16.4 | 16.3; 20.8 |
+| UUIDv7, before; after: all threads | 19.5; 18.2 | 21.5; 23.1 | 24.6; 26.8 | 22.9; 22.4 |
+
+The worker now pays most: it probes about 30 runs, and has lost most of its row cache. The benchmark's peak RSS was 171 MiB instead of 125, with 14 more threads and without the server's allocator settings. A filter under 64 KiB is on the heap,
+so a budget this small does not really trade that memory.
+
+The first version let the filters of ids use up the share of the items' filters before they borrowed. Items then went unfiltered, and 20% of the reads left the worker.
+
+## Reads
+
+- Point reads stay batches of 16 that start all their disk reads at once, now on 10 to 16 threads. io_uring was not tried: containers often forbid it, and the storage simulation could not see it. With a quarter of a read per payment, the reads are no longer the limit.
+- With evicted tables, a small budget's two scan threads were the limit: statements queued for seconds. Every node now has eight, and a small budget limits the work of each instead. In the first 40 s of a run with `--evict`, the p99 of reads and statements fell from 728 to 14 ms.
+- Open tables were kept until they were destroyed, so old ones could hold the whole budget. They are now evicted by second chance.
+
+## Files
+
+Flushes of time-ordered ids are concatenated, and never rewritten. Beyond 256 small tables, a store now merges further ones once into tables of full size. So a store has at most a few hundred files more than its size needs, and one with a short retention
+pays nothing. In the run above, that made UUIDv7 dearer: over the whole run, compactions took 6.2 us instead of 4.9. A node with 3.6 TB still has about 56,000 files, whose footers a start reads.
+
+## Flushes
+
+A flush's profile is flat: the largest function, the column encoder, has a seventh of it, and no change of the table writer was estimated at more than 0.1 of the 18 us per payment. None was made.
+
+## Memory under a retention
+
+[An earlier run](retention.md#measurement) at 250,000/s grew by 1 to 2 MiB/s, summed over five nodes. Two local runs at a tenth of that rate, with a retention of 10 s, separated the parts:
+
+- While the log grew towards `log_retention`, its index was two thirds of the growth: 77 of 115 MiB in 90 s. It stops with the log, or at 2% of the budget.
+- With a log of 16 MiB, tables, filters, caches and buffers were flat for five minutes. One node still grew from 206 to 213 MiB in 200 s, spread over the allocator's heaps of about ten threads, of which pools add more on demand.
+
+No leak was identified, and none was ruled out. With 40 million accounts, resident tables also grow until replaced balances are merged, up to their share of the budget.
+
+## Found by expiry in the storage simulation
+
+Two of five shards there now get horizons and purges, and half of the seeds slow merges of all sizes. The first 200 seeds found two faults:
+
+- A table whose rows had all expired before any manifest named it, as after a snapshot, was never marked obsolete. Its file stayed until the next start, also after a purge.
+- A read of an expired item cached its absence, and a read at a clock before the expiry then took that from the cache.
+
+A test of erasure found a third. A store that was rebuilt in a running node replayed the erased values into the log, but inherited the completed purge of its predecessor. `LogPurger` now tracks stores, not shards.
+
+## Tests that changed
+
+`LogTest`, `SlowTransferTest` and `DiskSpaceTest` bounded `log_retained_bytes`. They now bound its sum with `log_catch_up_bytes`, by the same limits.
