@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Changes the nodes of a local cluster under `payments`, and prints the time and the latency of each step.
 
-grow: five nodes grow to ten, and shrink to five again.
+grow: five nodes grow to ten, every shard splits, and the cluster shrinks to five again.
 repair: a site is destroyed and its copies are replaced. Then a second site is destroyed.
 
 It fails unless every arrival is confirmed, the audit passes and resends of earlier requests are duplicates.
@@ -99,6 +99,7 @@ class Benchmark:
     def run_grow(self) -> None:
         self.run_step("grow", self.add_nodes)
         self.run_step("ten nodes", self.print_balance)
+        self.run_step("split", lambda: self.run_tideline("split-shard", "--all", f"--timeout={STEP_TIMEOUT}"))
         self.run_step("shrink", self.remove_nodes)
 
     def run_repair(self) -> None:
@@ -107,7 +108,9 @@ class Benchmark:
 
     def run_payments(self, run_steps: Callable[[], None]) -> None:
         options = [f"--{name}={getattr(self.arguments, name)}" for name in ("rate", "accounts", "duration")]
-        options += [f"--warm-up={WARM_UP_SECONDS}", f"--json={self.result_file}", f"--dir={self.cluster}"]
+        options += [f"--warm-up={WARM_UP_SECONDS}", f"--json={self.result_file}"]
+        # With --dir, the run would end by requiring that every original node runs.
+        options += [f"--config={self.cluster / 'cluster.toml'}"]
         with subprocess.Popen(
             [self.arguments.program, "bench", "payments", *options], stdout=subprocess.PIPE
         ) as bench:

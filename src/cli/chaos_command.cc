@@ -18,6 +18,9 @@ namespace {
 // Shorter than the longer faults.
 constexpr Duration kRepairDelay = std::chrono::seconds(5);
 
+// Each replica needs a part of the small memory budget.
+constexpr size_t kMaxSplitCount = 20;
+
 struct ChaosFlags {
   int duration_seconds = 60;
   int recovery_timeout_seconds = 90;
@@ -33,8 +36,12 @@ chaos::ChaosOptions make_chaos_options(const ChaosFlags& flags) {
     fmt::print("{:8.2f} s  {}\n", elapsed.count(), line);
     std::fflush(stdout);
   };
-  return {flags.load, std::chrono::seconds(flags.duration_seconds),
-          std::chrono::seconds(flags.recovery_timeout_seconds), !flags.has_fixed_placement, print_line};
+  return {flags.load,
+          std::chrono::seconds(flags.duration_seconds),
+          std::chrono::seconds(flags.recovery_timeout_seconds),
+          !flags.has_fixed_placement,
+          kMaxSplitCount,
+          print_line};
 }
 
 std::string format_counts(const auto& counts) {
@@ -120,7 +127,7 @@ void add_chaos_command(CLI::App& app) {
   CLI::App* cluster_options = command->add_option_group("Temporary cluster");
   add_local_cluster_options(*cluster_options, flags->cluster);
   cluster_options->add_flag("--fixed-placement", flags->has_fixed_placement,
-                            "Request no moves, and neither drain, add nor remove nodes");
+                            "Request no moves or splits, and neither drain, add nor remove nodes");
   for (CLI::Option* option : cluster_options->get_options()) {
     if (option != cluster_options->get_help_ptr()) option->excludes(config);
   }

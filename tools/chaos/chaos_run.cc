@@ -50,7 +50,7 @@ LocalClusterOptions apply_chaos_defaults(LocalClusterOptions options) {
 ChaosResult run_with_faults(LocalCluster& cluster, const ChaosOptions& options) {
   const AdminClient admin(cluster.get_config());
   FaultInjector injector(cluster, options.load.seed, options.recovery_timeout, options.log,
-                         options.changes_placement);
+                         options.changes_placement, options.max_split_count);
   RetentionLoad retention_load(cluster.get_config(), options.load.seed, options.recovery_timeout);
   LoadOptions load_options = options.load;
   load_options.request_time = checker::kUnexpiringRequestTime;

@@ -17,6 +17,7 @@ struct ChaosOptions {
   Duration recovery_timeout = std::chrono::seconds(90);
   // See FaultInjector.
   bool changes_placement = true;
+  size_t max_split_count = 0;
   // Several threads call it.
   LogFunction log = [](std::string_view) {};
 };

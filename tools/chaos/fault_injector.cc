@@ -36,14 +36,16 @@ bool is_refusal(const std::string& cause) {
 }  // namespace
 
 FaultInjector::FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log,
-                             bool changes_placement)
+                             bool changes_placement, size_t max_split_count)
     : cluster_(cluster),
       admin_(cluster.get_config()),
       random_(seed),
       recovery_timeout_(recovery_timeout),
       log_(std::move(log)),
       original_node_count_(cluster.get_config().nodes.size()) {
-  if (changes_placement) placement_driver_.emplace(cluster.get_config(), ~seed, log_);
+  if (changes_placement)
+    placement_driver_.emplace(cluster.get_config(), ~seed,
+                              cluster.get_topology().shards.size() + max_split_count, log_);
 }
 
 void FaultInjector::run_episode() {

@@ -23,9 +23,10 @@ using LogFunction = std::function<void(std::string_view line)>;
 
 class FaultInjector {
  public:
-  // With `changes_placement`, copies move during all faults, and nodes are added and removed between them.
+  // With `changes_placement`, copies move and up to `max_split_count` shards split during all faults, and
+  // nodes are added and removed between them.
   FaultInjector(LocalCluster& cluster, uint64_t seed, Duration recovery_timeout, LogFunction log,
-                bool changes_placement = false);
+                bool changes_placement = false, size_t max_split_count = 0);
 
   // Returns with all nodes running and all links healed. Throws std::runtime_error if a node exits by itself,
   // or the cluster is not healthy within the recovery timeout where that is required.

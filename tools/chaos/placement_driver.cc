@@ -23,9 +23,10 @@ bool is_draining(const Topology::Node& node) { return node.is_active() && node.i
 
 }  // namespace
 
-PlacementDriver::PlacementDriver(const ClusterConfig& config, uint64_t seed,
+PlacementDriver::PlacementDriver(const ClusterConfig& config, uint64_t seed, size_t max_shard_count,
                                  std::function<void(std::string_view)> log)
     : log_(std::move(log)),
+      max_shard_count_(max_shard_count),
       client_(config, make_admin_credentials(config.tls_directory, "")),
       random_(seed),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
@@ -71,7 +72,11 @@ void PlacementDriver::run_loop(const std::stop_token& stop_token) {
 void PlacementDriver::send_random_request() {
   const Topology topology = client_.fetch_topology();
   if (random_.draw_chance(15)) return toggle_drain(topology);
-  move_random_replica(topology);
+  if (topology.shards.size() >= max_shard_count_ || !random_.draw_chance(25))
+    return move_random_replica(topology);
+  const auto shard = static_cast<ShardId>(random_.draw_index(topology.shards.size()));
+  client_.split_shard(shard, kRequestTimeout);
+  record_request("shard split", fmt::format("shard {}", shard));
 }
 
 // The shard may already be moving, and the target may be down.

@@ -1,4 +1,4 @@
-// Requests random moves and drains from its own thread, so that they coincide with every other fault.
+// Requests random moves, drains and splits from its own thread, so that they coincide with every other fault.
 #pragma once
 
 #include <condition_variable>
@@ -15,8 +15,9 @@ namespace tideline::chaos {
 
 class PlacementDriver {
  public:
-  // It starts paused.
-  PlacementDriver(const ClusterConfig& config, uint64_t seed, std::function<void(std::string_view)> log);
+  // It starts paused, and splits shards until there are `max_shard_count`.
+  PlacementDriver(const ClusterConfig& config, uint64_t seed, size_t max_shard_count,
+                  std::function<void(std::string_view)> log);
 
   // Returns once no request is in progress. A request that has timed out may still take effect.
   void pause_requests();
@@ -35,6 +36,7 @@ class PlacementDriver {
   void record_request(const std::string& kind, const std::string& description);
 
   const std::function<void(std::string_view)> log_;
+  const size_t max_shard_count_;
 
   // Guards the members up to the next blank line, and is held during a request.
   mutable std::mutex mutex_;
