@@ -57,3 +57,6 @@ A trace shows six packets per request instead of three. gRPC 1.51 sends a `WINDO
 side receives causes a packet of its own. A write with a buffer hint, followed by the read, might put both into one packet,
 but the answer would stay in the buffer if that read found a message waiting. It was not built. The remedies are a gRPC that delays small updates, or a front end on a plain
 HTTP/2 library.
+
+One gRPC batch with both the write and the next read might also share a packet. But its completion waits for the client's next message, so the node could not tell when to write the final answer. The target
+remains missed, and was not measured again. Even a free front end would not reach it on one machine: 250,000 unbatched requests a second take the generators 6.8 of their 7 cores.
