@@ -81,6 +81,16 @@ With four nodes per site, three of four requests reached a node that forwarded t
 Only listed endpoints of the client's own site are used, so discovered nodes keep their meaning, and resends and snapshot reads go to the current endpoint. Each node gets its own batches, so the client writes up to
 one message per node where it wrote one. Neither the gain nor that cost was measured on separate machines. The other four libraries do not route.
 
+Publications on demand, unheld epochs, routing and [the cheaper visits of replicas](threading.md#followers-of-a-busy-worker) were compared together with their base, in three alternations of 4 s on one machine of 32 cores, with 4 million accounts. Other changes
+lay between the two commits. **Both builds were overloaded in both cases**, and the cause was not isolated; the emulator's two threads and the shared disk are the suspects. All audits passed, and no run had an election.
+
+| Before; after | Provisional p50, ms | Excess p50, ms | Server CPU, us | Unconfirmed |
+|---|---|---|---|---|
+| 20 nodes, 150,000/s | 1,556-7,602; 3.6-7.0 | 2,490-9,044; 487-1,507 | 226-411; 129-197 | 0-3,158; 0-183 |
+| 10 nodes, 400,000/s | 12-154; 2.8-3.6 | 197-721; 67-479 | 41-58; 43-48 | 0; 0 |
+
+On 10 nodes the machine sent 2.1 to 2.7 million UDP batches per run instead of 1.5 to 2.4. A flat cost per transaction is not shown, and one machine cannot show it.
+
 ## One link carried all of a node's replication
 
 At 2,500,000/s a few nodes retransmitted tens of megabytes, and elections followed. Plain UDP showed that one tunnel
