@@ -91,6 +91,9 @@ lay between the two commits. **Both builds were overloaded in both cases**, and 
 
 On 10 nodes the machine sent 2.1 to 2.7 million UDP batches per run instead of 1.5 to 2.4. A flat cost per transaction is not shown, and one machine cannot show it.
 
+One run of 20 nodes at 40,000/s, on a machine with a load average of 186 from other work, confirmed only about 300 a second. Its audit then failed with a `lock_timeout` in a read of the histories.
+The cause was not isolated, and the base was not run in that state.
+
 ## One link carried all of a node's replication
 
 At 2,500,000/s a few nodes retransmitted tens of megabytes, and elections followed. Plain UDP showed that one tunnel
