@@ -23,6 +23,7 @@ A replica took its peers from the topology, and a worker refused messages about 
 - **A release ends a known data loss.** A joined node starts like a rebuilt one. If it kept that mark until its first admission, a disk fault at another site during its first move would count as the second. A learner that leads releases itself.
 - **The new home must have heard the other copies.** A vote counts only from a process that was heard before the election, and the outgoing leader's vote is not enough. `HistoryReply` now names its process.
 - **Adding a learner waits for nothing, and neither does replacing one that is unreachable.** Neither changes a quorum, and a shard with one copy and an arbiter has no durable epoch without it.
+- **A replica is released by the leader's watermark,** not by the epoch that removed it. In one of 1,000 seeds, a removed learner installed a snapshot that included that epoch, and then ignored its release for the rest of the term.
 - **The admission queue crashed** when a shard's home changed while a client's sends were waiting, because their flow changed its group. The first 100 seeds with moves found it.
 
 ## Tests

@@ -367,7 +367,9 @@ class Worker::State {
     if (status.release_index == 0) return;
     const LogEnd release{status.term, status.release_index};
     if (Replica* replica = replicas_by_shard_[shard]) {
-      if (replica->accepts_release(leader, release)) delete_replica(shard, release);
+      // The watermark has the same membership. A snapshot that was under way may end after `release`.
+      const LogEnd latest_release = std::max(release, LogEnd{status.term, status.durable_index});
+      if (replica->accepts_release(leader, latest_release)) delete_replica(shard, latest_release);
     } else if (!removed_shards.contains(shard)) {
       if (!is_planted(PlantedBug::release_only_copies)) {
         std::ranges::count(status.voters, services.node) > 0 ? arbiters_.raise_bound(shard, release)

@@ -188,6 +188,23 @@ TEST_F(Move, ReleasesACopyThatWasDownMeanwhile) {
   EXPECT_GT(get_vote_state(kFrankfurt).min_log_end, (LogEnd{moved.term, moved.last_index}));
 }
 
+// A snapshot that another follower sends can arrive after the removal, and include it.
+TEST_F(Move, ReleasesACopyWhoseLogHasPassedItsRemoval) {
+  move_copies({kVirginia, kOregon, kTokyo});
+  wait_until([&] { return !has_copy(kFrankfurt); });
+  deposit_one();
+  run_for(1s);
+  Disk disk = get_node(kFrankfurt).get_disk();
+  const VoteState vote_state = disk.shards.at(kVirginia).vote_state;
+  disk.shards[kVirginia] = get_node(kOregon).get_disk().shards.at(kVirginia);
+  disk.shards[kVirginia].vote_state = vote_state;
+  disk.set_has_replica(kVirginia, true);
+  ASSERT_GT(disk.shards[kVirginia].log_end, vote_state.min_log_end);
+  get_node(kFrankfurt).replace_disk(disk);
+  get_node(kFrankfurt).start_process();
+  wait_until([&] { return !has_copy(kFrankfurt); });
+}
+
 // Each of the three disks that the first membership names is faulty in turn.
 TEST_F(Move, FormerCopiesElectNoRestoredLog) {
   const Disk backup = get_node(kVirginia).get_disk();

@@ -100,7 +100,10 @@ void ReplicationMonitor::check_release(NodeId node, ShardId shard, const LogEnd&
   const ShardRecord& record = shards_[shard];
   const auto is_release = [&](const auto& entry) {
     const auto& [position, membership] = entry;
-    return log_end <= position && position <= bound && !membership.has_copy(node) &&
+    // A membership applies until the next one.
+    const auto next = record.memberships.upper_bound(position);
+    return (next == record.memberships.end() || log_end < next->first) &&
+           std::max(log_end, position) <= bound && !membership.has_copy(node) &&
            is_majority(record.synced_epochs.at({position.index, position.term}).replica_mask);
   };
   require_condition(
