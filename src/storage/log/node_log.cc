@@ -124,7 +124,7 @@ void NodeLog::run_writer() {
   std::optional<Clock::time_point> idle_deadline;
   while (true) {
     const std::vector<LogBatch> batches = take_batches(idle_deadline);
-    if (batches.empty() && !idle_deadline) return;
+    if (batches.empty() && !idle_deadline && is_closing_) return;
     write_batches(batches);
     idle_deadline = batches.empty() ? std::nullopt : std::optional(Clock::now() + kIdleFrameDelay);
     if (unpaced_bytes_ >= checkpoint_period_bytes_ / kPacingStepsPerPeriod) pace_checkpoints();
@@ -139,7 +139,7 @@ std::vector<LogBatch> NodeLog::take_batches(std::optional<Clock::time_point> idl
     is_writer_holding_ = now < hold_deadline_;
     if (is_writer_holding_) {
       has_batch_.wait_until(lock, hold_deadline_);
-    } else if (!queue_.empty() || (idle_deadline && now >= *idle_deadline)) {
+    } else if (!queue_.empty() || is_purge_roll_due_ || (idle_deadline && now >= *idle_deadline)) {
       break;
     } else {
       idle_deadline ? void(has_batch_.wait_until(lock, *idle_deadline)) : has_batch_.wait(lock);
@@ -292,8 +292,9 @@ void NodeLog::start_purge() {
     purge_ = Purge();
     is_purge_roll_due_ = true;
   }
-  // A node without replicas may never write again.
-  submit_batch({});
+  // A node without replicas may never write again, so the writer adds an empty frame.
+  const std::lock_guard lock(queue_mutex_);
+  has_batch_.notify_one();
 }
 
 bool NodeLog::finish_purge() {

@@ -125,7 +125,7 @@ class NodeLog {
 
  private:
   void run_writer();
-  // Waits until batches are due, until the log closes, or until `idle_deadline`.
+  // Waits until batches are due, until a purge starts, until the log closes, or until `idle_deadline`.
   std::vector<LogBatch> take_batches(std::optional<std::chrono::steady_clock::time_point> idle_deadline);
   void write_batches(const std::vector<LogBatch>& batches);
   void write_frame(LogSequence sequence, bool is_relocation = false);
