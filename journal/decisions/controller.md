@@ -46,6 +46,25 @@ An overloaded node still takes part in one move at a time. Pausing it would star
 `tideline chaos` killed all nodes of a grown cluster and replaced a disk. `rebuild` then derived another fingerprint from the changed cluster file, and its peers
 refused the node. The command cannot know that the file has changed. `rebuild --topology-from` now reads another node's `topology` file, and the local cluster passes it.
 
+## What was measured
+
+`scripts/benchmark_membership.py` ran once per case, at only 5,000 payments a second with 50,000 accounts, 10 shards and one worker per node. The machine had a load
+average above 100 on 32 cores, and the p99 excess was above 50 ms before any step, so these runs say nothing about latency. The run at 250,000 a second is still to do.
+
+| Step | Time | Result |
+|---|---|---|
+| Five nodes grow to ten | 24 s | Each node has one leader and three copies |
+| Every shard splits | 20 s | |
+| Ten nodes shrink to five | 23 s | |
+| A site is destroyed, with a `repair_delay` of 10 s | 16 s | Three copies of every shard |
+| A second site is destroyed | 18 s | Three copies of every shard |
+
+Every arrival was confirmed, the audits passed, and the resends were duplicates. CPU time was not balanced: about 0.33 cores on each site's first node, and 0.19 on
+the added one. The likely cause is that the clients stay connected to the first node, whose work as a gateway the controller does not measure.
+
+Six runs of `tideline chaos` with moves passed, three of them with splits. One found the problem with `rebuild` above. One more, at a load average near 190, timed out
+before its first fault with lagging shards and one without a leader; its cause was not examined, and its seed passed later.
+
 ## Replaced tests
 
-Two tests of `MembershipTest` removed an added node at once. Balancing now gives it copies, so they drain it first; their checks are unchanged.
+Two tests of `MembershipTest` removed an added node at once. Balancing now gives it copies, so they drain it first; their checks are unchanged. Two calls of `status` in one of them now wait for health, because they coincide with moves.
