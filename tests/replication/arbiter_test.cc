@@ -91,6 +91,28 @@ TEST(UnknownArbiter, GetsNoMessageAndReturnsItsSlot) {
   EXPECT_EQ(node.replica.get_log().get_memberships().get_latest().voters, kListedVoters);
 }
 
+// Until the new voter has acknowledged an epoch or a release, it would look like a site that has lost data.
+TEST(MovedSlot, ResetsTheCommonEnd) {
+  VoterList voters = kListedVoters;
+  voters[2].node = 900;
+  std::vector<Epoch> epochs = make_default_epochs();
+  epochs.push_back(make_epoch(
+      6, 2, {.previous_term = 2, .common_end = {2, 4}, .membership = make_membership(voters, voters)}));
+  TestReplica node({.epochs = epochs});
+  node.become_leader();
+  node.sync_log();
+  node.receive_message(
+      1, FollowerStatus{.term = 3, .match_index = 7, .synced_index = 7, .identity = make_identity(101)});
+  node.receive_message(2, FollowerStatus{.term = 3, .identity = make_identity(102)});
+  const EpochLog& log = node.replica.get_log();
+  ASSERT_EQ(log.get_common_end(), (LogEnd{2, 4}));
+
+  node.replica.on_heartbeat();
+  node.sync_log();
+  ASSERT_EQ(log.get_memberships().get_latest().voters, kListedVoters);
+  EXPECT_EQ(log.get_common_end(), LogEnd());
+}
+
 TEST(RemovedArbiter, ReturnsItsSlotToTheAbsentCopy) {
   // Node 3 is the arbiter instead of node 2.
   VoterList voters = kListedVoters;
