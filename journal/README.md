@@ -9,8 +9,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 ## Decisions
 
+- [Access control](decisions/access-control.md)
 - [Admission control and slow clients](decisions/admission.md)
 - [Arbiters](decisions/arbiters.md)
+- [The archive and the feed across a split](decisions/archive-and-splits.md)
 - [Backup and restore](decisions/archive.md)
 - [The backlog of an outage](decisions/backlog-in-clients.md)
 - [Backlogs, and iterations under overload](decisions/backlogs.md)
@@ -23,7 +25,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A schema and cluster versions for the peer protocol](decisions/cluster-versions.md)
 - [Column pages](decisions/column-pages.md)
 - [The cost of the commit path](decisions/commit-path.md)
+- [The controller: repair, drains and balancing](decisions/controller.md)
 - [What the fixes cost](decisions/cost-of-fixes.md)
+- [Stores that stay level as they deepen](decisions/deep-stores.md)
+- [Finding hot accounts and the causes of slow requests](decisions/diagnostics.md)
 - [The disk at 1,000,000/s](decisions/disk-contention.md)
 - [Damaged, missing and deleted files](decisions/disk-damage.md)
 - [The encoding of epochs](decisions/epoch-encoding.md)
@@ -49,12 +54,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Review of incarnations, request ids and their replaced tests](decisions/membership-review.md)
 - [Keeping to the memory budget](decisions/memory-budget.md)
 - [One migration module](decisions/migration.md)
+- [Moving copies](decisions/moving-copies.md)
 - [Libraries for Go, TypeScript and Java](decisions/native-libraries.md)
 - [Connections, logs and health of a node](decisions/node-operation.md)
 - [CPU per transaction on the way to 1,000,000/s](decisions/performance.md)
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
 - [Checking the documented promises from outside](decisions/promise-check.md)
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
+- [Creating, deleting and forking replicas in a running node](decisions/replica-lifecycle.md)
 - [The fixed cost of an epoch](decisions/replication-fixed-cost.md)
 - [The rule of request ids](decisions/request-id-rule.md)
 - [The scope and the digest of a request id](decisions/request-ids.md)
@@ -68,6 +75,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Scheduling rules and the alternative designs](decisions/scheduling.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Snapshot reads](decisions/snapshot-reads.md)
+- [The speed of a snapshot transfer](decisions/snapshot-transfer.md)
+- [Splits](decisions/splits.md)
 - [Clients that lack CPU time](decisions/starved-clients.md)
 - [Statements from the disk](decisions/statements-from-disk.md)
 - [The layout of the store](decisions/storage-layout.md)
@@ -81,3 +90,4 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The peer transport](decisions/transport.md)
 - [Votes belong to incarnations](decisions/votes-belong-to-incarnations.md)
 - [When a replica may vote](decisions/voting-rule.md)
+- [The capacity of the workers](decisions/worker-capacity.md)

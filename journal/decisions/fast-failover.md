@@ -45,3 +45,18 @@ Only single runs on a machine with a load average above 100 exist, with 100,000 
 ## Cost
 
 An idle node sends up to 50 instead of 20 frames a second to each node that shares a shard with it. A pause of a whole node costs an election from about 230 ms on, instead of 350 to 450 ms, unless shorter pauses have preceded it.
+
+## Every fault at 250,000 a second
+
+These are single runs of 37298e2a on 32 cores, with 40 million accounts and TLS. Every audit passed. The second group of three ran while the host withheld about 3% of the CPU time.
+
+| Fault | Not confirmed | Confirming again, ms | p99 excess from 1.5 s on, ms | Worst 250 ms after the end, ms |
+|---|---|---|---|---|
+| `node-crash` | 0; the slowest took 1,311 ms | 665 | 40 | 227 |
+| `leader-crash` | 0 | 560 | 26 | 89 |
+| `cold-start` | 0 | 112 | 11 | 35 |
+| `site-loss` | 0 | 692 | 25 | 291 |
+| `node-starved` | 1,248,031, [before its fix](gray-failures.md#pauses-with-the-heartbeats-period) | 521 | | |
+| `reboot-beside-outage` | 3,259 dropped by the generators | 600 | 3,637 | 182 |
+| `site-rejoin`, five generators per site | 0 | 649 | 14,811, with the isolated clients | 3,736 |
+| `node-flap` | 0; 26 elections, so two crashes interrupted the shards | 683 | 104 | 90 |
