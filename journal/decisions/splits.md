@@ -47,6 +47,7 @@ The limits (64 GiB, 16 MiB/s) and the waits after a split are estimates, and wer
 - A local read of a new child timed out if a copy ignored it for lack of the topology. The gateway now asks again while the child has no first leader.
 - A node's status indexed the workers' lists of shards by the node's topology, which a split makes longer first.
 - An import stored only the shard count in its progress file, so a resumed one would have formed other batches than its first run on a split cluster.
+- One of 1,500 seeds left a child without a leader. A node that had just joined led it as its learner, kept its mark of lost data, and rebooted while another site lost its disks. 917f933f lets such a leader clear the mark.
 - Wrong guess: `AnEmptyReplicaNeverLeadsTheChild` first failed on correct code. Its rebuilt node had lost the injected backlog, and had rightly completed the split.
 
 ## On real processes
@@ -57,8 +58,6 @@ The forks took 0.3 to 0.7 s of that. The whole pause, which includes the drain b
 
 ## Open
 
-- One of 1,500 seeds left a child without a leader for good. A node that had just joined with an empty replica of it led it as its learner, took a slot, and rebooted, while another site lost its disks. Probably both then count as having lost data, which rules out unanimity.
-  That was not confirmed.
 - Fresh reads and new pins need all leaders, so they also wait for the pause of any split.
 - A snapshot read that a gateway with an old topology sends to the parent is aborted as `no_replica`, and left to the library's resend.
 - The client's routing hint has only buckets, so a request for a child that has moved within its site takes one more hop.
