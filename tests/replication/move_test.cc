@@ -119,6 +119,21 @@ TEST_F(Move, ReplacesAFollowerWithoutAnElection) {
   EXPECT_EQ(get_counters().copies_moved, 1);
 }
 
+TEST_F(Move, IsRepeatedOnADiskThatIsRestoredFromBeforeIt) {
+  const Disk backup = get_node(kTokyo).get_disk();
+  get_node(kTokyo).cut_power();
+  get_node(kTokyo).start_process();
+  run_for(2s);
+  move_copies({kVirginia, kOregon, kTokyo});
+  run_for(2s);
+  get_node(kTokyo).replace_disk(backup);
+  get_node(kTokyo).start_process();
+  run_for(5s);
+  ASSERT_EQ(get_node(kTokyo).get_process()->get_exit_reason(), "");
+  get_node(kOregon).crash_process();
+  deposit_one();
+}
+
 TEST_F(Move, OfTheHomeCopyTakesOneHandoverAndAbortsNothing) {
   const Counters before = get_counters();
   cluster_->set_replicas(kVirginia, {kSecondVirginia, kOregon, kFrankfurt});

@@ -34,6 +34,10 @@ bool ReplicaIncarnation::is_directory_superseded(const Membership& membership) c
   const bool has_logged_membership = log_.get_memberships().get_latest().leader.node != kNoNode;
   if (has_logged_membership || has_lost_epochs_ || !incarnations.contains_incarnation(kInitialIncarnation))
     return false;
+  // A replica that a move or a split has created starts without a membership in any directory.
+  if (context_.topology.splits.find_split(shard_) != nullptr ||
+      std::ranges::count(context_.topology.shards[shard_].get_initial_replicas(), context_.node) == 0)
+    return false;
   const auto is_other_incarnation = [&](const Voter& voter) {
     return voter.node == context_.node && !incarnations.contains_incarnation(voter.incarnation);
   };
