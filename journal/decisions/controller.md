@@ -68,3 +68,8 @@ before its first fault with lagging shards and one without a leader; its cause w
 ## Replaced tests
 
 Two tests of `MembershipTest` removed an added node at once. Balancing now gives it copies, so they drain it first; their checks are unchanged. Two calls of `status` in one of them now wait for health, because they coincide with moves.
+
+## Growing at 250,000 a second
+
+One run of `scripts/benchmark_membership.py grow` on 54463bfe, with 32 cores and 40 million accounts, was stopped after 280 s, so it has no audit and no latencies. Five nodes had grown to ten by then. The two nodes of
+a site differed in CPU time by 5 to 24%. The added nodes led 8 or 9 shards and the original ones 4 or 5, while they held 13 to 15 and 23 to 25 copies.

@@ -60,3 +60,5 @@ These are single runs of 37298e2a on 32 cores, with 40 million accounts and TLS.
 | `reboot-beside-outage` | 3,259 dropped by the generators | 600 | 3,637 | 182 |
 | `site-rejoin`, five generators per site | 0 | 649 | 14,811, with the isolated clients | 3,736 |
 | `node-flap` | 0; 26 elections, so two crashes interrupted the shards | 683 | 104 | 90 |
+
+One run of `node-crash` on 54463bfe gave 659, 39 and 221 ms. All requests were confirmed, and the slowest took 1,507 ms.

@@ -30,3 +30,4 @@ election per shard. Most of the remaining start time was the directory syncs of 
 `node-starved` pauses a node for 90 ms of every 100. At 250,000 a second it kept its shards, and 1.25 million of 11.2 million requests were not confirmed. The delay was sampled only at heartbeats, which have the same
 period, so it depended on the phase: in the simulator three of five phases went unnoticed. A sample is now the worst delay of any timer in the interval. That alone was not enough, since a worker that waits for input
 has no timer, so one that has just sealed an epoch also sets a timer for a quarter of the interval.
+One run of 54463bfe then confirmed all 11.2 million requests. The slowest took 9.4 s, so the handovers of a starved node are still slow.
