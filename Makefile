@@ -22,7 +22,7 @@ build = cmake --build $(1) --parallel $(JOBS) --target $(2)
 # $(call match_suites,SUITES) is the regular expression for exactly these labels.
 match_suites = "^($$(echo $(1) | tr ' ' '|'))$$"
 # $(call run_ctest,DIRECTORY,JOB_COUNT)
-run_ctest = ctest --test-dir $(1) --parallel $(2) --output-on-failure --no-tests=error --max-width 100
+run_ctest = ctest --test-dir $(1) --parallel $(2) --output-on-failure --no-tests=error --max-width 100 $(CTEST_FLAGS)
 # $(call run_suites,DIRECTORY,JOB_COUNT,SUITES)
 run_suites = $(call run_ctest,$(1),$(2)) --label-regex $(call match_suites,$(3))
 
