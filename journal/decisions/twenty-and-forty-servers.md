@@ -1,0 +1,10 @@
+# The target on 20 servers, and the headroom on 40
+
+## Questions
+
+One machine of 32 cores saturates near 1,285,000 payments a second with 40 million accounts, and it was
+[overloaded by 20 nodes](scale-out.md#sending-to-the-origins-node) at 150,000/s. So it cannot answer these:
+
+1. Do 20 servers of 8 cores confirm every arrival at 1,000,000/s, with 200 million accounts and TLS, while one server and then one site is lost?
+   Epochs that are never held and clients that route to the origin's node have not run on separate machines. This needs 20 servers and five generator machines.
+2. What limits those servers at higher rates, and do 40 confirm 6,000,000/s? The 40 are needed only after the limit of the 20 is known.
