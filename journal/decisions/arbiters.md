@@ -1,6 +1,6 @@
 # Arbiters
 
-[The manual](../../docs/internals/replication.md#arbiters) has the rules.
+[The list of rules](replication-rules.md#arbiters) has the result.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 An archive had a fixed number of shards, each with its own bases and log. After a split, the parent's log lacks the child's writes and its later bases
 lack the child's rows. An unchanged restore would have succeeded with half of the accounts stale or missing, and an unchanged feed would have moved its
-cursors past the child's transactions. [The manual](../../docs/internals/archive.md) has the result.
+cursors past the child's transactions. [The archive format](../../src/archive/README.md) has the result.
 
 ## Restoring a young child
 

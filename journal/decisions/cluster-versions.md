@@ -49,3 +49,18 @@ named both releases. The new node logged no refusal in 4 s, presumably because t
 - `ServerOptions::versions.active` is the oldest supported version at every start. It must come from the stored topology.
 - A worker's switch does not reach the transport, whose handshakes keep the version of the start, nor the disk.
 - Epochs, snapshots and files do not follow the active version yet.
+
+## The rules in 0.3.0
+
+Workers exchange packets through the [peer transport](../../docs/internals/network.md). A packet is a sequence of length-prefixed messages.
+Each message starts with three varints: its cluster version, its type and its target. Its fields follow, in the encoding
+of `src/base/codec.h`.
+
+- Two nodes connect only if each supports the other's active version. With TLS, both nodes' versions enter the session
+  keys, so a handshake that was altered to force a downgrade fails.
+- A message of a later version declares that version in its `kSchema`. A field of a later version is visited under
+  `if (visit.has_version(...))`, and otherwise keeps its default.
+- The active version is part of the [stored topology](../../docs/internals/topology.md). A worker that receives a message of a newer supported version does not wait for that:
+  it saves the version in the data directory, and then switches to it. So a directory never has data of a version that it does not name.
+- Strings inside a message, such as an encoded transaction or epoch, are not converted. Code that writes something new
+  into them must check the active version first.

@@ -1,6 +1,6 @@
 # A failover of half a second
 
-[The manual](../../docs/internals/replication.md#failover) has the rules.
+[The list of rules](replication-rules.md#failover) has the result.
 
 ## The problem
 

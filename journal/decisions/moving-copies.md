@@ -1,6 +1,6 @@
 # Moving copies
 
-[The manual](../../docs/internals/replication.md#moving-a-copy) has the steps.
+[The list of rules](replication-rules.md#moving-a-copy) has the steps.
 
 ## The problem
 

@@ -51,3 +51,27 @@ its gain is not measured. The builder's messages are another 30%, and are the ne
 A pause of 400 µs between batches took Go from 56–65 to 52–59 µs with four threads. That is within the noise and delays provisional answers, so it was not kept.
 
 Not measured: the highest throughput. Not tried: builds from the Go module proxy and from Maven Central. `go.mod` names a later gRPC than the tested 1.33, and there is no `go.sum`.
+
+## The rules in 0.3.0
+
+T is the failover timeout.
+
+Each address of a name is an **endpoint**. The caller's endpoints come first, and then two nodes of each site, which the cluster names. A connection carries requests only after its node has shown the
+expected cluster id. Only a confirmed answer shows that a node works, because an isolated one still gives provisional answers and serves local reads.
+A **probe** is four look-ups on arbitrary shards, so one failed shard causes no failover.
+
+| Event | Reaction |
+|---|---|
+| The connection ends. | The requests move to the next endpoint at once. |
+| A confirmation takes T/3. | All endpoints are probed. |
+| Nothing is confirmed for T, or for T/2 no message arrives and no second connection opens. | The requests move to the first endpoint that confirms probes. |
+| For T, probes take over twice as long as those of the fastest endpoint, plus T/5, also on a second connection. | New requests move. |
+| A preferred endpoint has confirmed probes without being slow for 2 T. | New requests return to it. |
+| A request has kept failing for 2 T. | Every second resend goes to another endpoint. |
+| A connection is silent for 10 T. | It is replaced, even if no other works. |
+
+A long transfer looks like a stall, so a request waits four times longer after each stall before it moves again.
+
+All five libraries read [the feed](../../docs/applications/feed.md) with one loop, on a connection of its own. It calls `ReadFeed` at each of the caller's endpoints in turn, and puts the addresses that a node returns
+before the remaining ones. Each batch that the consumer has handled sets the cursor of the next call. A stream that is silent for 4 s plus T is given up.
+After the last address the loop starts again, unless it has had no batch for the client's timeout.

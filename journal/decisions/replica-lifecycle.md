@@ -6,7 +6,7 @@ A node derived its replicas from the placement at each start. Once the placement
 like an unmounted volume, and one that has not been released yet would be ignored although it holds acknowledged epochs. A split also needs a store that
 starts with another one's rows, while the range is paused.
 
-[The manual](../../docs/internals/formats.md#creating-and-deleting-replicas) has the order of the steps. `ReplicaManager` performs them.
+[The storage formats](../../src/storage/README.md#creating-and-deleting-replicas) have the order of the steps. `ReplicaManager` performs them.
 
 ## Where the set is stored
 

@@ -1,6 +1,6 @@
 # The speed of a snapshot transfer
 
-[The manual](../../docs/internals/replication.md#snapshots) describes the result.
+[The list of rules](replication-rules.md#snapshots) describes the result.
 
 ## The problem
 
