@@ -175,3 +175,45 @@ cancelled while it connects, so `close` blocked forever on a node that accepted 
 every task created during the call's first step, and deadlocked when another thread started `close` in that interval; it now takes only
 `grpcio`'s tasks. The cost is that a blocked write delays `close` until the keepalive timeout. With 36 MB submitted to a paused node, `close`
 took 10.5 s in one of two runs and 16 ms in the other. A loop shared by all blocking clients was not built: it would not help `AsyncClient`.
+
+## Edge cases in 0.3.0
+
+[The manual](../../docs/applications/cpp-and-python.md) has what every user needs. These are the remaining rules.
+
+### Python
+
+- Cancelling a call does not cancel its transaction, also if that waits for capacity. Only a task that has not begun sends nothing, and
+  a `transact` whose body has not returned commits nothing.
+- Close all clients before a `fork`, and create new ones after it. `grpcio` does not work in the child of a process with an open
+  client, so the library raises `RuntimeError` there. If the library is the first user of `grpcio` in its process, it selects `poll` for all of them, because
+  forked workers would share an epoll instance. `GRPC_POLL_STRATEGY=epoll1` in the environment overrides that.
+- A call also raises `RuntimeError` after `close`, after the interpreter has begun to finalize, and on a second event loop of one `AsyncClient`.
+- The threads or tasks of a `transact` body may share its transaction. One that uses it after the body has ended gets `RuntimeError`.
+- An exception of a callback is logged. On the main thread, `SystemExit` and `KeyboardInterrupt` end the program as usual.
+- `close` waits until `grpcio` has ended its operations. That takes about 10 s if a large write to a paused node is blocked.
+- If a process uses an `AsyncClient` and another client on a second event loop at once, `grpcio` logs harmless `BlockingIOError`s; a
+  blocking `Client` has its own loop.
+
+### Interactive transactions
+
+A scan with buffered deletes in its range also reads the rows that they hide, and up to as many more, or 64. These count against the limit on results.
+
+- A result, a rejected write or an exception leaves the call only after the reads are confirmed. If they cannot be
+  confirmed, the result is aborted. A rejected write must also fail at that point, or the body runs again.
+  So must a rejected read, in a fresh snapshot, which needs the leaders of all shards.
+  A limit on the whole transaction is not tested again: that on results, and `VALUE_TOO_LARGE` if the appends could produce 16 MiB.
+- The commit starts at `id_partition` if the call has a `request_id`, and otherwise at the partition of the first read. Choose
+  one in the client's own region.
+- If the same key fails its check twice in a row, the next attempt reads only that key again, and reuses the other values.
+- `failed_operation` of a rejection counts the body's writes only.
+
+In Python, the threads or tasks of one body, such as those of `asyncio.gather`, may interleave differently in each run, unless one reads, puts, deletes or appends to a key that
+another writes. The commit of such a body has three more operations, which store 8 bytes for each read and write. Only the Python library recognizes its repeat.
+
+### Overload
+
+An overloaded node refuses a send with a retry hint. The request then waits in the library until the hint has passed and the cluster has spare capacity, or until shortly before its timeout.
+The library resends one such request for each confirmation that it gets, and pauses while more than about 3% of its sends are refused.
+So the backlog of an outage is worked off, and that of an overload does not displace new requests.
+
+The budget does not apply while the client has at most 256 unfinished requests, nor to a request that may already have taken effect.

@@ -1,4 +1,4 @@
-"""Checks the relative links of the README, the changelog and the manual."""
+"""Checks the relative links of the README, the changelog, the manual and the modules' READMEs."""
 
 import re
 from pathlib import Path
@@ -8,7 +8,9 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 CONTENTS_PAGE = SOURCE_DIRECTORY / "docs" / "README.md"
 MANUAL_PAGES = sorted(CONTENTS_PAGE.parent.rglob("*.md"))
-ALL_PAGES = [*sorted(SOURCE_DIRECTORY.glob("*.md")), *MANUAL_PAGES]
+OTHER_PAGE_PATTERNS = ("*.md", "src/*/README.md", "tests/README.md")
+OTHER_PAGES = sorted(page for pattern in OTHER_PAGE_PATTERNS for page in SOURCE_DIRECTORY.glob(pattern))
+ALL_PAGES = [*OTHER_PAGES, *MANUAL_PAGES]
 
 
 def read_prose(page):

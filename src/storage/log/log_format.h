@@ -1,4 +1,4 @@
-// The bytes of log segments, as docs/formats.md describes them.
+// The bytes of log segments, as src/storage/README.md describes them.
 #pragma once
 
 #include <absl/functional/function_ref.h>
