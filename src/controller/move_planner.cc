@@ -66,8 +66,13 @@ class MovePlanner {
     return shards;
   }
 
-  // Optional moves wait while a node with copies is absent, because its load then is on the others.
+  // Optional moves wait while a node with copies is absent or still catches up, because its load then is on
+  // the others, and its catch-up needs the same links and disks.
   bool is_cluster_stable() const {
+    for (ShardId shard = 0; shard < load_.shards.size(); ++shard) {
+      if (!get_shard(shard).is_moving() && load_.shards[shard].complete_copy_count < kReplicaCount)
+        return false;
+    }
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       const NodeLoad& load = load_.nodes[node];
       const bool is_present = load.report != nullptr && load.presence <= Presence::kOnProbation;

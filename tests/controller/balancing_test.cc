@@ -127,6 +127,17 @@ TEST(Balancing, WaitsWhileANodeIsAbsentOrOnProbation) {
   EXPECT_EQ(cluster.topology.count_replicas(added), 6);
 }
 
+TEST(Balancing, WaitsWhileANodeOfAnotherSiteCatchesUp) {
+  ModelCluster cluster;
+  const NodeId added = cluster.add_node("tokyo");
+  cluster.catching_up_nodes = {cluster.get_node("virginia-1")};
+  cluster.run_for(1min);
+  EXPECT_THAT(cluster.changes, testing::IsEmpty());
+  cluster.catching_up_nodes.clear();
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.topology.count_replicas(added), 6);
+}
+
 TEST(Balancing, MovesOneCopyAtATimeToAnOverloadedNode) {
   ModelCluster cluster;
   const NodeId added = cluster.add_node("tokyo");

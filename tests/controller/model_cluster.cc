@@ -111,7 +111,7 @@ LoadReport ModelCluster::make_report(NodeId node) {
     report.replicas.push_back({.shard = id,
                                .term = 1,
                                .is_leader = find_leader(id) == node,
-                               .is_complete = true,
+                               .is_complete = !catching_up_nodes.contains(node),
                                .log_rate = log_rates[id],
                                .stored_bytes = stored_bytes[id],
                                .is_membership_final = true,

@@ -31,6 +31,8 @@ class ModelCluster {
   Topology topology;
   std::set<NodeId> absent_nodes;
   std::set<NodeId> overloaded_nodes;
+  // They are present, but their copies are behind.
+  std::set<NodeId> catching_up_nodes;
   // They never complete a copy.
   std::set<NodeId> stalled_nodes;
   std::map<NodeId, uint64_t> disk_bytes;
