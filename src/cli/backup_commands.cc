@@ -32,6 +32,7 @@ struct BackupFlags {
   Duration timeout = std::chrono::seconds(60);
   std::string node_name;
   std::string spool_directory;
+  uint64_t max_spool_bytes = uint64_t{16} << 30;
   archive::ArchiverOptions archiver;
   uint16_t feed_port = 0;
   bool disables_feed = false;
@@ -95,20 +96,23 @@ void run_backup(const BackupFlags& flags) {
 
 std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& config) {
   if (!flags.node_name.empty()) return {config.get_node_id(flags.node_name)};
-  if (!flags.connection.site.empty()) return config.get_site_nodes(config.get_site_id(flags.connection.site));
+  const std::string& site = flags.connection.site;
+  const Topology topology = config.make_topology();
   std::vector<NodeId> nodes;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) nodes.push_back(node);
+  for (NodeId id = 0; id < topology.nodes.size(); ++id) {
+    const Topology::Node& node = topology.nodes[id];
+    if (!node.is_removed() && (site.empty() || node.site == config.get_site_id(site))) nodes.push_back(id);
+  }
+  if (nodes.empty()) throw std::runtime_error(fmt::format("all nodes of site {:?} have been removed", site));
   return nodes;
 }
 
 // `wait_for_stop` gets null if the archiver does not serve the feed. The result is that of run_archiver.
-bool archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
-                     const std::function<void(archive::FeedServer*)>& wait_for_stop) {
+bool archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client, archive::Archive& archive,
+                     archive::Spool& spool,
+                     const std::function<archive::StopReason(archive::FeedServer*)>& wait_for_stop) {
   archive::ArchiverOptions options = flags.archiver;
   options.nodes = select_nodes(flags, client.get_config());
-  options.spool_directory = flags.spool_directory;
-  archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
-                           client.get_topology());
   // The feed uses a node's host and certificate, which an archiver elsewhere does not have.
   const NodeId node = options.nodes.front();
   const bool shares_host = !flags.node_name.empty() || flags.feed_port != 0 ||
@@ -118,8 +122,8 @@ bool archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client,
     feed_server.emplace(client, archive, node, flags.feed_port);
     log_event("serving the feed", {{"address", feed_server->get_address()}});
   }
-  return run_archiver(client, archive, options,
-                      [&] { wait_for_stop(feed_server ? &*feed_server : nullptr); });
+  return run_archiver(client, archive, spool, options,
+                      [&] { return wait_for_stop(feed_server ? &*feed_server : nullptr); });
 }
 
 void run_archiver_process(const BackupFlags& flags) {
@@ -130,10 +134,14 @@ void run_archiver_process(const BackupFlags& flags) {
   const sigset_t signals = configure_signals();
   configure_process_logging("archiver");
   ConnectionTarget target = resolve_cluster(flags.connection);
+  std::optional config = fetch_cluster_config(*target.config, target.identity);
+  // Both outlast a change of the topology, which may happen while the archive is unreachable.
+  archive::Archive archive(flags.archive.resolve_location(), config->cluster_id, config->make_topology());
+  archive::Spool spool(flags.spool_directory, flags.max_spool_bytes, archive, config->make_topology());
   bool has_all_bases = false;
-  for (std::optional config = fetch_cluster_config(*target.config, target.identity); config;) {
+  while (config) {
     archive::ReplicaClient client(*config, target.identity);
-    has_all_bases = archive_cluster(flags, client, [&](archive::FeedServer* feed_server) {
+    has_all_bases = archive_cluster(flags, client, archive, spool, [&](archive::FeedServer* feed_server) {
       const auto apply_rules = [&](const AccessRules& rules) {
         absl::Status status = feed_server == nullptr ? absl::OkStatus() : feed_server->reload_access(rules);
         if (status.ok()) target.config->access = rules;
@@ -142,6 +150,7 @@ void run_archiver_process(const BackupFlags& flags) {
       config = wait_for_placement_change(target, client.get_config(), signals,
                                          [&] { reload_access_rules(*target.config, apply_rules); });
       if (config) log_event("restarting for a new topology");
+      return config ? archive::StopReason::kNewTopology : archive::StopReason::kExit;
     });
   }
   flush_logs();
@@ -182,9 +191,9 @@ void add_backup_commands(CLI::App& app) {
       ->required();
   archive::ArchiverOptions& options = flags->archiver;
   add_byte_count_option(
-      archiver, "--spool-limit", [&options](uint64_t value) { options.max_spool_bytes = value; },
+      archiver, "--spool-limit", [=](uint64_t value) { flags->max_spool_bytes = value; },
       "Size of that directory at which copying pauses")
-      ->default_str(format_byte_count(options.max_spool_bytes));
+      ->default_str(format_byte_count(flags->max_spool_bytes));
   add_duration_option(archiver, "--keep", options.keep_period, "How long an instant stays restorable");
   add_duration_option(archiver, "--log-interval", options.log_interval,
                       "Time between two uploads of a shard's log");

@@ -47,6 +47,39 @@ def test_behaves_like_a_directory(monkeypatch):
         assert process.wait() == 0
 
 
+def count_spooled_shards(spool_directory, token):
+    paths = spool_directory.glob("tideline-spool/log/*/*/*")
+    clock = int.from_bytes(token[-8:], "big")
+    return len({path.parents[1] for path in paths if int(path.name.split("-")[2]) >= clock})
+
+
+def test_a_split_and_a_move_during_an_outage_leave_no_gap(server, tmp_path):
+    url = "s3://backups/moves"
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=5) as cluster, connect_client(cluster) as client:
+        # The only archiver is that of frankfurt-1, so that node gets a copy of every shard.
+        for shard, source in (("1", "tokyo-1"), ("3", "singapore-1")):
+            cluster.run_command("move-replica", shard, source, "frankfurt-1", "--timeout=120s")
+        options = ["--dir", cluster.directory, "--node=frankfurt-1", "--spool", tmp_path]
+        with run_process(PROGRAM, "archiver", "--to", url, "--log-interval=500ms", *options):
+            cluster.run_command("backup", "--to", url)
+            token = send_payments(client, range(100))[0].token
+            wait_until(lambda: is_restorable(url, token))
+            server.kill_server()
+            send_payments(client, range(100, 200))
+            token = read_snapshot(client)[0]
+            wait_until(lambda: count_spooled_shards(tmp_path, token) == 5)
+            cluster.run_command("move-replica", "0", "frankfurt-1", "tokyo-1", "--timeout=120s")
+            cluster.run_command("split-shard", "2", "--timeout=120s")
+            send_payments(client, range(200, 300))
+            token, rows = read_snapshot(client)
+            wait_until(lambda: count_spooled_shards(tmp_path, token) == 6)
+            cluster.run_command("cluster", "down", "--force")
+            server.start_server()
+            wait_until(lambda: is_restorable(url, token))
+    with run_restored_cluster(tmp_path, url, shard_count=5) as cluster, connect_client(cluster) as client:
+        assert read_snapshot(client)[1] == rows
+
+
 def test_the_spool_outlasts_an_outage_and_a_crash_of_the_archiver(server, tmp_path):
     url = "s3://backups/prod eu/é+1"
     (tmp_path / "key").write_text(secrets.token_hex(32))
@@ -71,13 +104,7 @@ def test_the_spool_outlasts_an_outage_and_a_crash_of_the_archiver(server, tmp_pa
             server.kill_server()
             send_payments(client, range(200, 300))
             token, rows = read_snapshot(client)
-
-            def count_spooled_shards():
-                paths = tmp_path.glob("tideline-spool/log/*/*/*")
-                clock = int.from_bytes(token[-8:], "big")
-                return len({path.parents[1] for path in paths if int(path.name.split("-")[2]) >= clock})
-
-            wait_until(lambda: count_spooled_shards() == 10)
+            wait_until(lambda: count_spooled_shards(tmp_path, token) == 10)
         cluster.run_command("cluster", "down", "--force")
         server.start_server()
         wait_until(lambda: read_status(url, key_option)["restorable"])

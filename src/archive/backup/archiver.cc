@@ -62,16 +62,26 @@ bool drain_logs(const ReplicaClient& client, std::deque<ShardArchiver>& shards) 
   return has_all_bases;
 }
 
+void flush_logs_to_spool(std::deque<ShardArchiver>& shards) {
+  run_in_parallel(shards.size(), kRequestThreadCount, [&](size_t index) {
+    try {
+      shards[index].flush_log();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("will read the last epochs of shard {} again: {}", shards[index].get_shard(),
+                   error.what());
+    }
+  });
+}
+
 }  // namespace
 
-bool run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions& options,
-                  const std::function<void()>& wait_for_stop) {
+bool run_archiver(ReplicaClient& client, Archive& archive, Spool& spool, const ArchiverOptions& options,
+                  const std::function<StopReason()>& wait_for_stop) {
   const Topology& topology = client.get_topology();
-  Spool spool(options.spool_directory, options.max_spool_bytes, archive, topology);
   std::deque<ShardArchiver> shards;
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    if (std::ranges::any_of(options.nodes,
-                            [&](NodeId node) { return topology.find_replica_index(shard, node) >= 0; }))
+    const auto has_replica = [&](NodeId node) { return topology.find_replica_index(shard, node) >= 0; };
+    if (std::ranges::any_of(options.nodes, has_replica) || spool.find_oldest_log(shard))
       shards.emplace_back(options, client, archive, spool, shard);
   }
   // The archive and the feed then have every transaction after the event.
@@ -96,6 +106,7 @@ bool run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions
     // Objects become obsolete one base at a time.
     return std::max(options.base_interval, kMinPruneInterval);
   };
+  StopReason reason{};
   {
     const TaskLoop spool_loop =
         start_loop("copy the log", shards.size(), kRequestThreadCount, kRetryDelay, spool_log);
@@ -108,7 +119,11 @@ bool run_archiver(ReplicaClient& client, Archive& archive, const ArchiverOptions
     const size_t prune_task_count = !shards.empty() && shards.front().get_shard() == 0 ? 1 : 0;
     const TaskLoop prune_loop =
         start_loop("prune", prune_task_count, 1, options.base_interval, prune_objects);
-    wait_for_stop();
+    reason = wait_for_stop();
+  }
+  if (reason == StopReason::kNewTopology) {
+    flush_logs_to_spool(shards);
+    return true;
   }
   const bool has_all_bases = drain_logs(client, shards);
   log_event("stopped");

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <vector>
 
 #include "base/time.h"
@@ -11,8 +10,6 @@ namespace tideline::archive {
 struct ArchiverOptions {
   // The archiver copies the shards that have a replica on one of these nodes.
   std::vector<NodeId> nodes;
-  std::filesystem::path spool_directory;
-  uint64_t max_spool_bytes = uint64_t{16} << 30;
   // The time that one log object covers.
   Duration log_interval = std::chrono::seconds(5);
   Duration base_interval = std::chrono::hours(6);

@@ -68,8 +68,15 @@ void LogCopier::flush_epochs() {
 
 void LogCopier::reposition_cursor() {
   const EpochIndex index = cursor_ ? cursor_->get_last_epoch().index : 0;
-  std::optional<LogCursor> archived_end = read_archived_end(index);
-  if (const std::optional<ShardId> parent = source_.find_parent(); parent && !archived_end && index == 0) {
+  const std::optional<ShardId> parent = index == 0 ? source_.find_parent() : std::nullopt;
+  std::optional<LogCursor> archived_end;
+  try {
+    archived_end = read_archived_end(index);
+  } catch (const std::runtime_error&) {
+    // The start of a child's log is a valid position, whatever an unreachable archive has.
+    if (!parent) throw;
+  }
+  if (parent && !archived_end) {
     archived_end = source_.read_first_state();
     split_archive_.write_split({source_.get_shard(), *parent, archived_end.value().get_logged_clock()});
   }
@@ -81,21 +88,20 @@ void LogCopier::reposition_cursor() {
 }
 
 std::optional<LogCursor> LogCopier::read_archived_end(EpochIndex index) const {
-  std::optional<LogCursor> cursor;
   for (const Archive* archive : archives_) {
     const std::optional<LogName> name = archive->find_last_log(source_.get_shard());
     if (!name || name->last_index <= index) continue;
     try {
       const LogObject log = archive->read_log(*name);
-      cursor.emplace(name->first_index - 1, log.metadata);
-      for (const Epoch& epoch : log.epochs) cursor->apply_epoch(epoch);
-      index = name->last_index;
+      LogCursor cursor(name->first_index - 1, log.metadata);
+      for (const Epoch& epoch : log.epochs) cursor.apply_epoch(epoch);
+      return cursor;
     } catch (const DamagedObjectError& error) {
       // Old damage must not prevent new backups.
       spdlog::warn("{}", error.what());
     }
   }
-  return cursor;
+  return std::nullopt;
 }
 
 }  // namespace tideline::archive

@@ -13,10 +13,10 @@ class LogCopier {
   // Well below AppliedEpochCache::kRetention, so that the nodes answer from memory.
   static constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 
-  // It continues after the last object in any of `archives`, or else at the start of a child's log. If there
-  // is neither, or if the replicas no longer have the next epoch, it starts at their current state. It writes
-  // the splits to `split_archive` before the objects that have them. If a write throws, a later call repeats
-  // it.
+  // It continues after the last object in the first of `archives` that has one, or else at the start of a
+  // child's log. If there is neither, or if the replicas no longer have the next epoch, it starts at their
+  // current state. It writes the splits to `split_archive` before the objects that have them. If a write
+  // throws, a later call repeats it.
   LogCopier(ReplicaSource source, std::vector<const Archive*> archives, Archive& split_archive,
             Duration log_interval, std::function<void(const LogObject&)> write_log)
       : source_(std::move(source)),

@@ -13,6 +13,8 @@ namespace tideline::archive {
 namespace {
 
 constexpr int kStandbyIntervalCount = 3;
+// Longer than a call to an archive takes to fail, so that the next archiver has started by then.
+constexpr Duration kHandoverTime = std::chrono::minutes(3);
 constexpr Duration kIdleDelay = std::chrono::milliseconds(200);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxReviewInterval = std::chrono::minutes(5);
@@ -33,8 +35,8 @@ ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& clie
       archive_(archive),
       spool_(spool),
       shard_(shard),
-      standby_delay_(compute_standby_delay()),
-      copier_(ReplicaSource(client, shard, list_nearest_replicas()), {&archive, &spool.get_objects()},
+      rank_(find_own_rank()),
+      copier_(ReplicaSource(client, shard, list_nearest_replicas()), {&spool.get_objects(), &archive},
               spool.get_objects(), options.log_interval,
               [&spool](const LogObject& log) { spool.push_log(log); }) {}
 
@@ -44,13 +46,21 @@ std::vector<NodeId> ShardArchiver::list_nearest_replicas() const {
   return nodes;
 }
 
-Duration ShardArchiver::compute_standby_delay() const {
+int ShardArchiver::find_own_rank() const {
   const std::vector<NodeId> nodes = client_.list_replicas(shard_);
-  const auto rank = std::ranges::find(nodes, list_nearest_replicas().front()) - nodes.begin();
-  return rank * kStandbyIntervalCount * options_.log_interval;
+  return static_cast<int>(std::ranges::find_if(nodes, [this](NodeId node) { return is_own_node(node); }) -
+                          nodes.begin());
+}
+
+bool ShardArchiver::has_handed_over() const {
+  return rank_ >= kReplicaCount && read_monotonic_clock() - kHandoverTime > first_upload_time_.load();
 }
 
 Duration ShardArchiver::spool_log() {
+  if (has_handed_over()) {
+    copier_.flush_epochs();
+    return kHandoverTime;
+  }
   if (const std::optional<EpochIndex> index = copier_.take_gap_index())
     spdlog::warn("shard {} has a gap in the archive, because its replicas no longer have epoch {}", shard_,
                  *index);
@@ -59,8 +69,10 @@ Duration ShardArchiver::spool_log() {
 
 Duration ShardArchiver::upload_log() {
   const std::optional<Spool::Entry> entry = spool_.find_oldest_log(shard_);
-  if (!entry || read_monotonic_clock() < entry->creation_time + standby_delay_) return kIdleDelay;
+  const Duration standby_delay = rank_ * kStandbyIntervalCount * options_.log_interval;
+  if (!entry || read_monotonic_clock() < entry->creation_time + standby_delay) return kIdleDelay;
   move_to_archive(entry->name);
+  first_upload_time_ = std::min(first_upload_time_.load(), read_monotonic_clock());
   return Duration(0);
 }
 

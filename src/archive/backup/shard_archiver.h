@@ -25,6 +25,8 @@ enum class BaseDecision : uint8_t { kWait, kUseSameSource, kUseAnySource };
 BaseDecision decide_base(const BaseSituation& situation, Duration base_interval);
 
 // Each of the three tasks returns the delay before its next call. They may run at the same time.
+// If the shard has moved off the archiver's nodes, it copies the log until some time after its first upload,
+// because the archivers of the new nodes can only take over while the archive is reachable.
 class ShardArchiver {
  public:
   ShardArchiver(const ArchiverOptions& options, ReplicaClient& client, Archive& archive, Spool& spool,
@@ -40,6 +42,8 @@ class ShardArchiver {
   // Uploads a base if one is due.
   Duration renew_base(const std::stop_token& stop_token);
 
+  // Writes the epochs that have been read to the spool. No task may be running.
+  void flush_log() { copier_.flush_epochs(); }
   // Copies the log until it resolves `clock`, or until `deadline`, and empties the spool into the archive.
   // Returns false if the log ends before `clock`. No task may be running.
   bool drain_log(uint64_t clock, Time deadline);
@@ -48,7 +52,9 @@ class ShardArchiver {
   bool is_own_node(NodeId node) const { return std::ranges::count(options_.nodes, node) > 0; }
   // Returns the replicas, starting with those on this archiver's nodes.
   std::vector<NodeId> list_nearest_replicas() const;
-  Duration compute_standby_delay() const;
+  // Returns the index of the first replica on this archiver's nodes, or the replica count if there is none.
+  int find_own_rank() const;
+  bool has_handed_over() const;
   void move_to_archive(const LogName& name);
 
   const ArchiverOptions& options_;
@@ -56,8 +62,9 @@ class ShardArchiver {
   Archive& archive_;
   Spool& spool_;
   const ShardId shard_;
-  // The time that an object stays in the spool, for the archivers that precede this one.
-  const Duration standby_delay_;
+  // An object stays in the spool for some log intervals per archiver that precedes this one.
+  const int rank_;
+  std::atomic<Time> first_upload_time_ = Time::max();
   LogCopier copier_;
   // The last epoch of the last object from the spool if that has extended the archived log, and otherwise 0.
   std::atomic<EpochIndex> extended_index_ = 0;

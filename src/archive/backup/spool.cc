@@ -19,11 +19,11 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const Archive& archive, 
       objects_({std::filesystem::absolute(directory / kSubdirectoryName), archive.get_location().key},
                archive.get_cluster_id(), topology),
       lock_file_(file_system_, directory / kSubdirectoryName, O_RDONLY | O_DIRECTORY),
-      queues_(topology.shards.size()) {
+      queues_(kMaxShardCount) {
   if (!lock_file_.try_lock())
     throw_error("the spool directory {} is in use by another archiver", directory.string());
   remove_path(directory / kSubdirectoryName / kTemporaryPrefix);
-  for (ShardId shard = 0; shard < queues_.size(); ++shard) {
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     for (const LogName& name : objects_.list_logs(shard)) add_entry(name);
   }
 }

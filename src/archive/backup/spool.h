@@ -36,7 +36,7 @@ class Spool {
   FileSystem file_system_;
   File lock_file_;
   mutable std::mutex mutex_;
-  // Indexed by ShardId. Oldest first.
+  // Indexed by ShardId, also for the children of future splits. Oldest first.
   std::vector<std::deque<Entry>> queues_;
   std::atomic<uint64_t> byte_count_ = 0;
 };
