@@ -7,11 +7,13 @@ from threading import Event
 
 from archive_support import (
     CLUSTER_OPTIONS,
+    PROGRAM,
     connect_client,
     is_restorable,
     read_snapshot,
     read_status,
     run_cluster,
+    run_process,
     run_restored_cluster,
     run_tideline,
     send_payments,
@@ -91,3 +93,16 @@ def test_backups_before_and_after_a_split_agree_with_the_log(tmp_path):
     with run_restored_cluster(tmp_path, url, shard_count=SHARD_COUNT) as cluster:
         with connect_client(cluster) as client:
             assert read_snapshot(client)[1] == rows
+
+
+def test_the_archiver_of_a_site_needs_no_certificate_of_a_removed_node(tmp_path):
+    url = tmp_path / "archive"
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, "--tls", shard_count=SHARD_COUNT) as cluster:
+        cluster.run_command("cluster", "add-node", "tokyo")
+        cluster.run_command("drain-node", "tokyo-1", "--timeout=120s")
+        cluster.run_command("remove-node", "tokyo-1")
+        (cluster.directory / "tls/node-tokyo-1.key").unlink()
+        options = ["--dir", cluster.directory, "--site=tokyo", "--spool", tmp_path, "--log-interval=500ms"]
+        with run_process(PROGRAM, "archiver", "--to", url, *options) as archiver:
+            wait_until(lambda: archiver.poll() is not None or any(url.glob("base/*")))
+            assert archiver.poll() is None
