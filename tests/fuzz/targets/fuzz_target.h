@@ -28,13 +28,18 @@ extern const FuzzTarget kEpochRecordsTarget;
 extern const FuzzTarget kEpochPayloadsTarget;
 extern const FuzzTarget kLogSegmentTarget;
 extern const FuzzTarget kTableFileTarget;
+extern const FuzzTarget kLegacyTableTarget;
+extern const FuzzTarget kLegacyManifestTarget;
+extern const FuzzTarget kLegacySegmentTarget;
+extern const FuzzTarget kLegacyEpochsTarget;
 extern const FuzzTarget kHandshakeDatagramTarget;
 extern const FuzzTarget kSessionDatagramTarget;
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
-  return {kWorkerPacketTarget, kSessionFrameTarget, kNodeRecordTarget,        kTransactionTarget,
-          kApiRequestTarget,   kReplicaDiskTarget,  kEpochRecordsTarget,      kEpochPayloadsTarget,
-          kLogSegmentTarget,   kTableFileTarget,    kHandshakeDatagramTarget, kSessionDatagramTarget};
+  return {kWorkerPacketTarget,  kSessionFrameTarget, kNodeRecordTarget,        kTransactionTarget,
+          kApiRequestTarget,    kReplicaDiskTarget,  kEpochRecordsTarget,      kEpochPayloadsTarget,
+          kLogSegmentTarget,    kTableFileTarget,    kLegacyTableTarget,       kLegacyManifestTarget,
+          kLegacySegmentTarget, kLegacyEpochsTarget, kHandshakeDatagramTarget, kSessionDatagramTarget};
 }
 
 }  // namespace tideline::fuzz

@@ -1,10 +1,10 @@
 // The recovery of the write-ahead log.
 #include <unistd.h>
 
-#include <algorithm>
 #include <fstream>
 
 #include "fuzz/targets/fuzz_target.h"
+#include "fuzz/targets/segment_input.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
 #include "storage/log/log_recovery.h"
@@ -13,33 +13,10 @@ namespace tideline::fuzz {
 namespace {
 
 constexpr ShardId kShardCount = 3;
-constexpr size_t kMaxFrameCount = 16;
-
-// The frame bodies get valid checksums, and then `patch` overwrites the file at `patch_offset`.
-struct SegmentInput {
-  std::vector<std::string> frame_bodies;
-  uint16_t patch_offset = 0;
-  std::string patch;
-
-  TIDELINE_FIELDS(frame_bodies, patch_offset, patch)
-};
 
 class FileSystemWithoutSync final : public FileSystem {
   int sync_file(const Path& /*path*/, int /*descriptor*/, bool /*is_directory*/) override { return 0; }
 };
-
-std::string build_segment(const SegmentInput& input) {
-  std::string segment;
-  LogSequence sequence = 0;
-  for (const std::string& body : input.frame_bodies) {
-    std::string frame(get_frame_size(body.size()), '\0');
-    std::copy(body.begin(), body.end(), frame.begin() + sizeof(FrameHeader));
-    segment +=
-        seal_frame(frame.data(), {0, static_cast<uint32_t>(body.size()), 1, segment.size(), sequence++});
-  }
-  return segment.replace(std::min<size_t>(input.patch_offset, segment.size()), input.patch.size(),
-                         input.patch);
-}
 
 bool run_log_segment(std::string_view bytes) {
   SegmentInput input;
