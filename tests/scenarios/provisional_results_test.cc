@@ -8,6 +8,9 @@ namespace {
 
 class ProvisionalResults : public Scenario {
  protected:
+  // From Virginia.
+  static constexpr Duration kTokyoRoundTrip = 150ms;
+
   // Commits payment_, and stores its outcome under `id` as the first release did: only in the partition of
   // the first operation, with an unkeyed digest. No send of this version leaves that state.
   void commit_payment_of_first_release(std::string_view id) {
@@ -41,6 +44,19 @@ class ProvisionalResults : public Scenario {
     EXPECT_EQ(read_values({virginia_wallet_, tokyo_wallet_}), "90 110");
   }
 
+  // Submits `payment` again, after a backlog in Virginia has aborted its first send.
+  SendHandle resend_after_abort(const Operations& payment) {
+    get_node(kVirginia).set_stores_backlogged(true);
+    const SendHandle send = submit_transaction(kVirginia, payment, "payment");
+    EXPECT_THAT(await_answer(send), StartsWith("aborted"));
+    EXPECT_NE(send->final->answer.age, 0U);
+    get_node(kVirginia).set_stores_backlogged(false);
+    // The backlog has started a handover. The resend is local only once the leader has returned.
+    wait_for_new_leader(kVirginia, kVirginia);
+    heal_and_settle();
+    return cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment});
+  }
+
   const Operations payment_ = {make_add(tokyo_wallet_, 10), make_debit(virginia_wallet_, 10),
                                make_get(virginia_wallet_)};
 };
@@ -65,6 +81,14 @@ TEST_F(ProvisionalResults, AreLocalIfTheNearestShardStoresTheId) {
   }
 }
 
+TEST_F(ProvisionalResults, ArriveWithTheDecisionIfTheNearestShardStoresNoId) {
+  const Operations deposit = {make_add(tokyo_wallet_, 10), make_get(virginia_wallet_)};
+  const SendHandle send = submit_transaction(kVirginia, deposit, "deposit");
+  EXPECT_EQ(await_answer(send), "committed 100");
+  EXPECT_EQ(get_provisional_answer(send), "committed 100");
+  EXPECT_LT(send->provisional.value().latency, kTokyoRoundTrip + 10ms);
+}
+
 TEST_F(ProvisionalResults, AreTheStoredOnesForAResendThroughAShardThatIsOnlyRead) {
   const Operations deposit = {make_add(tokyo_wallet_, 10), make_get(virginia_wallet_)};
   for (NodeId gateway = 0; gateway < kSiteCount; ++gateway) {
@@ -83,19 +107,16 @@ TEST_F(ProvisionalResults, AreTheStoredOnesForAResendThroughAShardThatIsOnlyRead
 }
 
 TEST_F(ProvisionalResults, AreLocalForAResendThatStartsInTheNearestShard) {
-  const Operations payment = {payment_[1], payment_[2], payment_[0]};
-  get_node(kVirginia).set_stores_backlogged(true);
-  const SendHandle send = submit_transaction(kVirginia, payment, "payment");
-  ASSERT_THAT(await_answer(send), StartsWith("aborted"));
-  ASSERT_NE(send->final->answer.age, 0U);
-  get_node(kVirginia).set_stores_backlogged(false);
-  // The backlog has started a handover. The resend is local only once the leader has returned.
-  wait_for_new_leader(kVirginia, kVirginia);
-  heal_and_settle();
-  const SendHandle resend =
-      cluster_->submit_transaction(kVirginia, {"payment", send->final->answer.age, payment});
+  const SendHandle resend = resend_after_abort({payment_[1], payment_[2], payment_[0]});
   EXPECT_EQ(await_answer(resend), "committed 90");
   EXPECT_LT(resend->provisional.value().latency, 10ms);
+}
+
+TEST_F(ProvisionalResults, ArriveWithTheDecisionForAResendThatStartsInARemoteShard) {
+  const SendHandle resend = resend_after_abort(payment_);
+  EXPECT_EQ(await_answer(resend), "committed 90");
+  EXPECT_EQ(get_provisional_answer(resend), "committed 90");
+  EXPECT_LT(resend->provisional.value().latency, kTokyoRoundTrip + 10ms);
 }
 
 TEST_F(ProvisionalResults, AreNeverConfirmedWithTheResultsOfAnEarlierSend) {
