@@ -149,3 +149,24 @@ Waiting until every mark is cleared was rejected, because it would hide [bug 160
 | K43: the memory budget | **Open** as known issue 58. |
 | K44: interactive transactions starve | See [bug 54](../bugs/54-starvation-and-convoys.md). |
 | K16, K29, K49 | **They stay.** See above, `../bugs/suspected-client-bugs.md` and `../bugs/suspected-bugs.md`. |
+
+## Changed from `b154f4f5` to `8d3360ce`
+
+A second reader (a model), who had written none of these changes, compared each with its earlier version. The simulator's checks are not covered here.
+
+| Check | Verdict |
+|---|---|
+| `MembershipTest`: drains before `remove-node`, and two waits for health | **As strict.** The removal of a node that is down now also moves its copies. The restart of all nodes is stricter: one has an empty disk and no peer. |
+| The three bounds on the log's size | **As strict.** They add `log_catch_up_bytes`, so they still bound all epochs on disk. |
+| `test_archiver_fails_if_it_stops_before_its_first_base`, the unreadable archive of the feed | **Stricter,** by the exit status and by a second path. |
+| `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` | **Stricter:** one sample instead of any. It passed 600 of 600 runs at a load average of 250 on 32 cores. |
+| `NoCopyReadsAChunkWhileItsPoolIsFull`, `CatchUpWithSlowSnapshot` | **As strict.** The first covers both sources. The second asserts the partial snapshot for which its chunks became smaller. |
+| `OrdinarySignalsDoNotStopANode`, `RandomFaultsLeaveValidHistory`, `check_planted_bug.sh` | **As strict or stricter.** SIGHUP has a new meaning, the faults now meet repairs, and a seed must pass without its bug. |
+
+Three losses from the [review of incarnations](membership-review.md#replaced-tests) were still open:
+
+| Check | Now |
+|---|---|
+| No fuzzing of the released formats | **Restored and extended.** `legacy_table`, `legacy_manifest`, `legacy_segment` and `legacy_epochs` mutate the files of the three releases behind valid checksums. 2,000 inputs each found no crash. |
+| `check_reboots` | **Restored.** A node that waits after a reboot must answer `Describe`. |
+| Two cases of `ProvisionalResults` | **Still weaker than in `d5f339d`,** because [the behaviour was given up](request-id-rule.md#what-was-given-up). They had no test at all. Two tests now require the right results within one round trip: 150 ms, against the former bound of 10 ms. |

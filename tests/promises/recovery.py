@@ -68,6 +68,7 @@ def check_reboots(cluster: LocalCluster, client: Client) -> Iterator[str]:
         for _ in iterate_attempts("status names the copy that waits"):
             if f"{home} waits for both other copies" in cluster.run_command("status", expected_status=1):
                 break
+        yield from compare_values("Describe after a reboot", client.describe_cluster(home).node_name, home)
         write = make_transaction(make_put(b"", partition=partition))
         send = client.send_unary(home, write, OBSERVATION_SECONDS)
         yield from compare_values("a rebooted copy confirmed a write", send.is_confirmed, False)

@@ -119,14 +119,17 @@ TEST_F(NodeOperationTest, LeaderWithBlockedTableReadsHandsOverAndReportsIt) {
   EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 100);
   wait_for_new_leader(find_shard("virginia/alice"), kVirginia);
   wait_until("the health check of virginia fails", [&] { return !is_serving(node); });
-  EXPECT_THAT(admin_->collect_status().list_problems(),
-              testing::IsSupersetOf({"node virginia-1 is not serving: it is impaired and leads no shard",
-                                     "node virginia-1 is impaired (reads stalled) on shards 0"}));
-  EXPECT_THAT(fetch_metrics(node),
-              testing::AllOf(HasSubstr("\ntideline_impaired_replicas{cause=\"reads_stalled\"} 1\n"),
-                             HasSubstr("\ntideline_outage{cause=\"impaired\"} 1\n"),
-                             HasSubstr("\ntideline_is_serving 0\n")));
-  EXPECT_TRUE(is_serving(cluster_->get_config().nodes[kOregon]));
+  // A slow sync of the real disk briefly impairs any node, and its cause takes precedence.
+  wait_for_match(
+      "the status reports the reads", [&] { return admin_->collect_status().list_problems(); },
+      testing::IsSupersetOf({"node virginia-1 is not serving: it is impaired and leads no shard",
+                             "node virginia-1 is impaired (reads stalled) on shards 0"}));
+  wait_for_match(
+      "the metrics report the reads", [&] { return fetch_metrics(node); },
+      testing::AllOf(HasSubstr("\ntideline_impaired_replicas{cause=\"reads_stalled\"} 1\n"),
+                     HasSubstr("\ntideline_outage{cause=\"impaired\"} 1\n"),
+                     HasSubstr("\ntideline_is_serving 0\n")));
+  wait_until("oregon serves", [&] { return is_serving(cluster_->get_config().nodes[kOregon]); });
 
   inject_disk_fault(kVirginia, DiskFault::kNone);
   heal_cluster();

@@ -54,6 +54,16 @@ class SystemTest : public testing::Test {
 
   // These throw after kTimeout.
   void wait_until(std::string_view description, const std::function<bool()>& condition);
+  template <typename GetValue, typename Matcher>
+  void wait_for_match(std::string_view description, const GetValue& get_value, const Matcher& matcher) {
+    decltype(get_value()) value;
+    try {
+      wait_until(description, [&] { return testing::Value(value = get_value(), matcher); });
+    } catch (const std::runtime_error&) {
+      EXPECT_THAT(value, matcher);
+      throw;
+    }
+  }
   void wait_for_confirmations(uint64_t count = 100);
   void wait_for_exit(NodeId node);
   void wait_for_new_leader(ShardId shard, NodeId old_leader);
