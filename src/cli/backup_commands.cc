@@ -107,23 +107,10 @@ std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& 
   return nodes;
 }
 
-// `wait_for_stop` gets null if the archiver does not serve the feed. The result is that of run_archiver.
-bool archive_cluster(const BackupFlags& flags, archive::ReplicaClient& client, archive::Archive& archive,
-                     archive::Spool& spool,
-                     const std::function<archive::StopReason(archive::FeedServer*)>& wait_for_stop) {
-  archive::ArchiverOptions options = flags.archiver;
-  options.nodes = select_nodes(flags, client.get_config());
-  // The feed uses a node's host and certificate, which an archiver elsewhere does not have.
-  const NodeId node = options.nodes.front();
-  const bool shares_host = !flags.node_name.empty() || flags.feed_port != 0 ||
-                           client.get_config().nodes[node].client.listen.is_loopback();
-  std::optional<archive::FeedServer> feed_server;
-  if (shares_host && !flags.disables_feed) {
-    feed_server.emplace(client, archive, node, flags.feed_port);
-    log_event("serving the feed", {{"address", feed_server->get_address()}});
-  }
-  return run_archiver(client, archive, spool, options,
-                      [&] { return wait_for_stop(feed_server ? &*feed_server : nullptr); });
+// The feed uses the host and the certificate of `node`, which an archiver elsewhere does not have.
+bool serves_feed(const BackupFlags& flags, const NodeConfig& node) {
+  return !flags.disables_feed &&
+         (!flags.node_name.empty() || flags.feed_port != 0 || node.client.listen.is_loopback());
 }
 
 void run_archiver_process(const BackupFlags& flags) {
@@ -135,18 +122,27 @@ void run_archiver_process(const BackupFlags& flags) {
   configure_process_logging("archiver");
   ConnectionTarget target = resolve_cluster(flags.connection);
   std::optional config = fetch_cluster_config(*target.config, target.identity);
-  // Both outlast a change of the topology, which may happen while the archive is unreachable.
+  // These outlast a change of the topology, at which the archive or the certificates may be unavailable.
   archive::Archive archive(flags.archive.resolve_location(), config->cluster_id, config->make_topology());
   archive::Spool spool(flags.spool_directory, flags.max_spool_bytes, archive, config->make_topology());
+  std::optional<archive::FeedAccess> feed_access;
+  const auto apply_rules = [&](const AccessRules& rules) {
+    absl::Status status = feed_access ? feed_access->reload_rules(rules) : absl::OkStatus();
+    if (status.ok()) target.config->access = rules;
+    return status;
+  };
   bool has_all_bases = false;
   while (config) {
     archive::ReplicaClient client(*config, target.identity);
-    has_all_bases = archive_cluster(flags, client, archive, spool, [&](archive::FeedServer* feed_server) {
-      const auto apply_rules = [&](const AccessRules& rules) {
-        absl::Status status = feed_server == nullptr ? absl::OkStatus() : feed_server->reload_access(rules);
-        if (status.ok()) target.config->access = rules;
-        return status;
-      };
+    archive::ArchiverOptions options = flags.archiver;
+    options.nodes = select_nodes(flags, *config);
+    std::optional<archive::FeedServer> feed_server;
+    if (const NodeId node = options.nodes.front(); serves_feed(flags, config->nodes[node])) {
+      if (!feed_access || feed_access->node != node) feed_access.emplace(*config, node);
+      feed_server.emplace(client, archive, *feed_access, flags.feed_port);
+      log_event("serving the feed", {{"address", feed_server->get_address()}});
+    }
+    has_all_bases = run_archiver(client, archive, spool, options, [&] {
       config = wait_for_placement_change(target, client.get_config(), signals,
                                          [&] { reload_access_rules(*target.config, apply_rules); });
       if (config) log_event("restarting for a new topology");

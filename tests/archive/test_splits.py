@@ -95,7 +95,7 @@ def test_backups_before_and_after_a_split_agree_with_the_log(tmp_path):
             assert read_snapshot(client)[1] == rows
 
 
-def test_the_archiver_of_a_site_needs_no_certificate_of_a_removed_node(tmp_path):
+def test_the_archiver_needs_no_certificate_of_a_removed_node_and_keeps_its_own_through_a_split(tmp_path):
     url = tmp_path / "archive"
     with run_cluster(tmp_path, *CLUSTER_OPTIONS, "--tls", shard_count=SHARD_COUNT) as cluster:
         cluster.run_command("cluster", "add-node", "tokyo")
@@ -106,3 +106,8 @@ def test_the_archiver_of_a_site_needs_no_certificate_of_a_removed_node(tmp_path)
         with run_process(PROGRAM, "archiver", "--to", url, *options) as archiver:
             wait_until(lambda: archiver.poll() is not None or any(url.glob("base/*")))
             assert archiver.poll() is None
+            (cluster.directory / "tls/node-tokyo-2.key").write_text("truncated")
+            split_shard(cluster, "3")
+            wait_until(lambda: archiver.poll() is not None or (url / "base/0005").exists())
+            assert archiver.poll() is None
+            cluster.run_command("feed", "--from=now", "--until=now", "--timeout=120")

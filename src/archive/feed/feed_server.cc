@@ -19,18 +19,25 @@ constexpr int kMaxRequestBytes = 64 << 10;
 
 }  // namespace
 
-FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, NodeId node, uint16_t port)
-    : service_({client, archive, client.get_config().nodes[node].site}, authorizer_) {
+FeedAccess::FeedAccess(const ClusterConfig& config, NodeId node)
+    : node(node),
+      credentials(
+          get_value_or_throw(authorizer.make_credentials(config, find_node_tls_files(config, node)))) {}
+
+absl::Status FeedAccess::reload_rules(const AccessRules& rules) {
+  return authorizer.reload_policy(rules, [](const TlsFiles& /*files*/) { return absl::OkStatus(); });
+}
+
+FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess& access, uint16_t port)
+    : service_({client, archive, client.get_config().nodes[access.node].site}, access.authorizer) {
+  const NodeId node = access.node;
   const ClusterConfig& config = client.get_config();
   const Endpoint& endpoint = config.nodes[node].client;
   const std::string listen_address = Address{endpoint.listen.host, port}.to_string();
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::ServerBuilder builder;
   int bound_port = 0;
-  builder.AddListeningPort(
-      listen_address,
-      get_value_or_throw(authorizer_.make_credentials(config, find_node_tls_files(config, node))),
-      &bound_port);
+  builder.AddListeningPort(listen_address, access.credentials, &bound_port);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
@@ -58,10 +65,6 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, NodeId nod
                   service_.release_idle_feed();
                   return FeedDirectory::kAnnouncementInterval;
                 });
-}
-
-absl::Status FeedServer::reload_access(const AccessRules& rules) {
-  return authorizer_.reload_policy(rules, [](const TlsFiles& /*files*/) { return absl::OkStatus(); });
 }
 
 FeedServer::~FeedServer() { server_->Shutdown(std::chrono::system_clock::now()); }

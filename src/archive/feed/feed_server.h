@@ -7,19 +7,29 @@
 
 namespace tideline::archive {
 
+// The certificate of `node` and the grants, as last loaded. It serves successive servers.
+struct FeedAccess {
+  // Throws if the certificates are invalid.
+  FeedAccess(const ClusterConfig& config, NodeId node);
+
+  // See Server::reload_access.
+  absl::Status reload_rules(const AccessRules& rules);
+
+  const NodeId node;
+  Authorizer authorizer;
+  const std::shared_ptr<grpc::ServerCredentials> credentials;
+};
+
 class FeedServer {
  public:
-  // It listens on the host of the client address of `node`, with that node's certificate. If `port` is 0, the
-  // system chooses one. Throws if it cannot listen.
-  FeedServer(ReplicaClient& client, const Archive& archive, NodeId node, uint16_t port);
+  // It listens on the host of the client address of `access.node`. If `port` is 0, the system chooses one.
+  // Throws if it cannot listen.
+  FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess& access, uint16_t port);
   ~FeedServer();
 
   const std::string& get_address() const { return address_; }
-  // See Server::reload_access.
-  absl::Status reload_access(const AccessRules& rules);
 
  private:
-  Authorizer authorizer_;
   FeedService service_;
   std::unique_ptr<grpc::Server> server_;
   std::string address_;

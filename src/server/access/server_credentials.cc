@@ -23,14 +23,15 @@ void restrict_tls_connections() {
 
 }  // namespace
 
-ReloadableCredentials::ReloadableCredentials(PemTexts texts) : new_texts_(std::move(texts)) {
+ReloadableCredentials::ReloadableCredentials(PemTexts texts) : texts_(std::move(texts)) {
   static std::once_flag restriction_flag;
   std::call_once(restriction_flag, restrict_tls_connections);
 }
 
 void ReloadableCredentials::replace_texts(PemTexts texts) {
   const std::lock_guard lock(mutex_);
-  new_texts_ = std::move(texts);
+  texts_ = std::move(texts);
+  is_fetched_ = false;
 }
 
 void ReloadableCredentials::SetAuthMetadataProcessor(
@@ -39,6 +40,10 @@ void ReloadableCredentials::SetAuthMetadataProcessor(
 }
 
 int ReloadableCredentials::AddPortToServer(const std::string& address, grpc_server* server) {
+  {
+    const std::lock_guard lock(mutex_);
+    is_fetched_ = false;
+  }
   grpc_server_credentials* const credentials = grpc_ssl_server_credentials_create_with_options(
       grpc_ssl_server_credentials_create_options_using_config_fetcher(
           GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY, fetch_config, this));
@@ -51,10 +56,10 @@ grpc_ssl_certificate_config_reload_status ReloadableCredentials::fetch_config(
     void* credentials, grpc_ssl_server_certificate_config** config) {
   auto& self = *static_cast<ReloadableCredentials*>(credentials);
   const std::lock_guard lock(self.mutex_);
-  const std::optional<PemTexts> texts = std::exchange(self.new_texts_, std::nullopt);
-  if (!texts) return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_UNCHANGED;
-  const grpc_ssl_pem_key_cert_pair pair{texts->private_key.c_str(), texts->certificate_chain.c_str()};
-  *config = grpc_ssl_server_certificate_config_create(texts->authorities.c_str(), &pair, 1);
+  if (std::exchange(self.is_fetched_, true)) return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_UNCHANGED;
+  const PemTexts& texts = self.texts_;
+  const grpc_ssl_pem_key_cert_pair pair{texts.private_key.c_str(), texts.certificate_chain.c_str()};
+  *config = grpc_ssl_server_certificate_config_create(texts.authorities.c_str(), &pair, 1);
   return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_NEW;
 }
 

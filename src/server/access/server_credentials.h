@@ -5,7 +5,6 @@
 #include <grpcpp/security/server_credentials.h>
 
 #include <mutex>
-#include <optional>
 #include <string>
 
 namespace tideline {
@@ -17,7 +16,7 @@ struct PemTexts {
 };
 
 // gRPC's C++ interface can only poll files, whatever their contents, so this uses its C interface. One object
-// serves one listening address, and must outlive the server.
+// serves one listening address at a time, and must outlive the server.
 class ReloadableCredentials final : public grpc::ServerCredentials {
  public:
   explicit ReloadableCredentials(PemTexts texts);
@@ -33,8 +32,9 @@ class ReloadableCredentials final : public grpc::ServerCredentials {
                                                                 grpc_ssl_server_certificate_config** config);
 
   std::mutex mutex_;
-  // Unset once gRPC has fetched them.
-  std::optional<PemTexts> new_texts_;
+  PemTexts texts_;
+  // The current server has fetched `texts_`.
+  bool is_fetched_ = false;
 };
 
 }  // namespace tideline
