@@ -61,7 +61,7 @@ class ReplayTest : public testing::Test {
     LogCursor cursor = make_start();
     int64_t balance = 0;
     replay_to_clock(
-        cursor, source, clock, [&](const RowKey&, const Value& value) { balance = value.integer; },
+        cursor, source, clock, horizons, [&](const RowKey&, const Value& value) { balance = value.integer; },
         [](size_t) {});
     return balance;
   }
@@ -70,6 +70,8 @@ class ReplayTest : public testing::Test {
     return verify_archive(archive, Catalog::from_archive(archive), directory.get_path()).problems;
   }
 
+  // As of the last restore.
+  Horizons horizons;
   TemporaryDirectory directory;
   Archive archive{{directory.get_path()}, "cluster", {.shards = {{}}}};
 
@@ -102,6 +104,20 @@ TEST_F(ReplayTest, SubtractsLaterDeltasThatResolvedEarlier) {
   EXPECT_EQ(restore_balance(20), 1);
   EXPECT_EQ(restore_balance(21), -19);
   EXPECT_EQ(restore_balance(22), 281);
+}
+
+TEST_F(ReplayTest, IgnoresHorizonsThatTookEffectAfterTheClock) {
+  add_record(RetentionRecord{.horizons = {.clock = 15, .request_ids = {.clock = 2}}});
+  open_delta(20, 5);
+  seal_epoch(21);
+  add_record(RetentionRecord{.horizons = {.clock = 25, .request_ids = {.clock = 24}}});
+  add_record(ResolveRecord{1, {5}});
+  seal_epoch(30);
+  write_log(2, 3);
+  for (const auto& [clock, expected_horizon] : {std::pair(14, 0), {20, 2}, {24, 2}, {25, 24}}) {
+    restore_balance(clock);
+    EXPECT_EQ(horizons.request_ids.clock, expected_horizon) << "clock " << clock;
+  }
 }
 
 TEST_F(ReplayTest, OmitsWritesThatWereRolledBack) {

@@ -1,20 +1,23 @@
 """Backups, deep verification and restores of a cluster whose data expires."""
 
+import os
 from datetime import UTC, datetime, timedelta
 
 import pytest
 from archive_support import (
     CLUSTER_OPTIONS,
     connect_client,
+    is_restorable,
     make_payment,
     read_snapshot,
+    read_status,
     run_cluster,
     run_restored_cluster,
     run_tideline,
     wait_until,
 )
 
-from tideline import Expired
+from tideline import Expired, Transaction
 
 
 def make_recorded_payment(number):
@@ -60,3 +63,30 @@ def test_restore_keeps_the_horizons_and_pauses_the_retention(history, tmp_path, 
             assert read_snapshot(client)[1] == rows
         assert cluster.run_command("retention", "show").startswith("request-ids: forever, expired before")
         cluster.run_command("compare-replicas")
+
+
+def has_bytes(directory, expected_bytes):
+    try:
+        return any(expected_bytes in path.read_bytes() for path in directory.rglob("*.sst"))
+    except FileNotFoundError:
+        return has_bytes(directory, expected_bytes)
+
+
+def test_restore_from_a_base_that_precedes_an_erasure_purges_the_value_again(tmp_path):
+    url = tmp_path / "archive"
+    card = os.urandom(32)
+    transaction = Transaction().put("tokyo/alice", "card", card)
+    for number in range(2000):
+        transaction.put(f"tokyo/other-{number}", "card", os.urandom(200))
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS) as cluster, connect_client(cluster) as client:
+        cluster.run_command("retention", "set", "--results", "3s", "--confirm")
+        client.execute(transaction).require_commit()
+        cluster.run_command("cluster", "up", "--archive", url)
+        wait_until(lambda: read_status(url)["restorable"])
+        assert has_bytes(cluster.directory, card[4:20])
+        cluster.run_command("erase", "tokyo/alice", "--wait")
+        token, rows = read_snapshot(client)
+        wait_until(lambda: is_restorable(url, token))
+    with run_restored_cluster(tmp_path, url) as cluster, connect_client(cluster) as client:
+        wait_until(lambda: not has_bytes(cluster.directory, card[4:20]))
+        assert read_snapshot(client)[1] == rows

@@ -7,8 +7,9 @@ namespace tideline::archive {
 
 // Advances `cursor`, whose logged clock is below `clock`, to the first epoch that resolves `clock`. Applied
 // in order to the rows at the cursor, the writes that it passes to `write_row` give the snapshot at `clock`.
-// `on_read` receives the size of each epoch.
-void replay_to_clock(LogCursor& cursor, EpochSource& source, uint64_t clock,
+// `horizons` follow those of the cursor while they are in effect at `clock`. `on_read` receives the size of
+// each epoch.
+void replay_to_clock(LogCursor& cursor, EpochSource& source, uint64_t clock, Horizons& horizons,
                      absl::FunctionRef<void(const RowKey&, const Value&)> write_row,
                      absl::FunctionRef<void(size_t)> on_read);
 

@@ -100,9 +100,8 @@ class Restore {
 
   // Data that has expired may be partly gone, so a resend that the old cluster would refuse stays refused.
   void keep_horizons(Horizons horizons, OfflineStore& store) const {
-    // The replay may have passed clock_. No old log is left to purge.
+    // The nodes repeat the last purge, because a base may precede it.
     if (horizons.clock != 0) horizons.clock = clock_;
-    horizons.purge = {};
     store.set_horizons(horizons);
     store.set_metadata(LogCursor::start_new_log(term_id_, clock_, horizons).encode_metadata());
   }
@@ -119,29 +118,30 @@ class Restore {
     const Manifest manifest = archive_.read_base(source.base).manifest;
     download_tables(archive_, manifest, directory, progress);
     auto store = std::make_unique<OfflineStore>(directory, owner, reset_checkpoint(manifest));
+    Horizons horizons;
     const LogCursor cursor = replay_shard(source.shard, clock_, source.base.shard,
-                                          {manifest.index, manifest.metadata}, *store, progress);
+                                          {manifest.index, manifest.metadata}, horizons, *store, progress);
     catalog_.check_splits(cursor.get_ownership(), clock_);
-    keep_horizons(cursor.get_horizons(), *store);
+    keep_horizons(horizons, *store);
     return {std::move(store), cursor.get_ownership().compute_partitions(clock_)};
   }
 
   // Writes the logs from `cursor` of `base_shard`, through any splits, up to `clock` of `shard`.
   LogCursor replay_shard(ShardId shard, uint64_t clock, ShardId base_shard, LogCursor cursor,
-                         OfflineStore& store, Progress& progress) const {
+                         Horizons& horizons, OfflineStore& store, Progress& progress) const {
     if (shard != base_shard) {
       const SplitName& split = catalog_.shards[shard].origin.value();
-      std::optional<LogCursor> child_cursor =
-          replay_shard(split.parent, split.clock + 1, base_shard, std::move(cursor), store, progress)
-              .start_child_log(shard, /*inherits_horizons=*/true);
+      std::optional<LogCursor> child_cursor = replay_shard(split.parent, split.clock + 1, base_shard,
+                                                           std::move(cursor), horizons, store, progress)
+                                                  .start_child_log(shard, /*inherits_horizons=*/true);
       if (!child_cursor)
         throw_error("the log of shard {} lacks the split {:?}", split.parent, split.format_name());
       cursor = *std::move(child_cursor);
     }
     ArchiveSource source(archive_, catalog_.shards[shard].logs);
     replay_to_clock(
-        cursor, source, clock,
-        [&](const RowKey& key, const Value& value) { store.write_row(key, value, cursor.get_horizons()); },
+        cursor, source, clock, horizons,
+        [&](const RowKey& key, const Value& value) { store.write_row(key, value, horizons); },
         [&](size_t byte_count) { progress.add_bytes(byte_count); });
     return cursor;
   }
