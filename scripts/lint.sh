@@ -14,6 +14,7 @@ run_linter() {
 }
 
 run_linter '*.cc *.h' clang-format --dry-run --Werror
+run_linter '*.cc *.h' scripts/check_definitions.py
 run_linter '*.sh .ci/run packaging/postinst' shellcheck
 run_linter '*.py' flake8
 run_linter ':(glob)python/tideline/*.py :(glob)examples/**/*.py scripts/*.py' mypy --config-file python/pyproject.toml

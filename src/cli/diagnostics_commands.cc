@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_credentials.h"
-#include "admin/cluster_load.h"
+#include "admin/cluster_rates.h"
 #include "admin/text_table.h"
 #include "cli/admin_clients.h"
 #include "cli/commands.h"
@@ -81,7 +81,7 @@ std::vector<LoadRow> select_rows(const auto& rates, size_t row_limit, const auto
   return rows;
 }
 
-std::vector<LoadRow> list_rows(const ClusterLoad& load, const ClusterStatus& status,
+std::vector<LoadRow> list_rows(const ClusterRates& load, const ClusterStatus& status,
                                std::string_view grouping, size_t row_limit) {
   if (grouping == "partition") {
     return select_rows(load.partitions, row_limit, [&](const std::string& partition) {
@@ -131,7 +131,7 @@ void run_top(const TopFlags& flags) {
   }
   const ConnectionTarget target = flags.connection.resolve_target();
   const ClusterStatus status = collect_status(flags.connection);
-  const ClusterLoad load = sample_cluster_load(
+  const ClusterRates load = sample_cluster_rates(
       status, make_admin_credentials(target.tls_directory, target.identity), flags.duration);
   Json document = add_rates({}, load.total);
   std::string text =

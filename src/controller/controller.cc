@@ -67,7 +67,7 @@ void Controller::record_report(NodeId node, LoadReport report, Time now) {
 
 ControllerStep Controller::plan_step(const Topology& topology, Time now) {
   ClusterLoad load = merge_reports(topology, now);
-  progress_.record_sample(topology, load, now);
+  move_tracker_.record_sample(topology, load, now);
   ControllerStep step{topology};
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (!topology.shards[shard].is_moving() || load.shards[shard].leader == kNoNode) continue;
@@ -93,7 +93,7 @@ ControllerStatus Controller::get_status(const Topology& topology, Time now) cons
   const ClusterLoad load = merge_reports(topology, now);
   const MovePlan plan = plan_all_moves(topology, load, options_);
   ControllerStatus status{.queued_moves = plan.moves};
-  const std::vector<ActiveMove> sampled_moves = progress_.list_moves();
+  const std::vector<ActiveMove> sampled_moves = move_tracker_.list_moves();
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (!topology.shards[shard].is_moving()) continue;
     const auto sample = std::ranges::find(sampled_moves, shard, &ActiveMove::shard);
@@ -103,7 +103,7 @@ ControllerStatus Controller::get_status(const Topology& topology, Time now) cons
   }
   for (const PlannedMove& move : plan.moves) status.remaining_bytes += load.shards[move.shard].stored_bytes;
   if (const size_t move_count = status.active_moves.size() + plan.moves.size(); move_count > 0)
-    status.remaining_time = progress_.estimate_time(move_count, status.remaining_bytes);
+    status.remaining_time = move_tracker_.estimate_time(move_count, status.remaining_bytes);
   list_delays(topology, plan, absences_, status.delays);
   return status;
 }
@@ -144,7 +144,7 @@ void Controller::cancel_move_if_stuck(ShardId shard, const ClusterLoad& load, Ti
       cause = "is draining";
     } else if (node.report != nullptr && node.report->spare_disk_bytes == 0) {
       cause = "is short of disk space";
-    } else if (progress_.get_stall_time(shard) >= kStallTimeout) {
+    } else if (move_tracker_.get_stall_time(shard) >= kStallTimeout) {
       cause = "makes no progress";
       exclusion_ends_[target] = now + kStallTimeout;
     } else {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "controller/move_planner.h"
-#include "controller/move_progress.h"
+#include "controller/move_tracker.h"
 #include "controller/split_planner.h"
 
 namespace tideline {
@@ -57,7 +57,7 @@ class Controller {
   const ControllerOptions options_;
   const AbsenceTracker& absences_;
   std::map<NodeId, ReceivedReport> reports_;
-  MoveProgress progress_;
+  MoveTracker move_tracker_;
   SplitPlanner split_planner_{options_};
   // Until when a node gets no new copy, after a move to it has stalled.
   std::map<NodeId, Time> exclusion_ends_;

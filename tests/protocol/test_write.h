@@ -5,8 +5,8 @@
 namespace tideline {
 
 // The only write of a transaction, which depends on the epoch `record` of shard 1.
-struct TestWrite final : WriteSource, Version {
-  TestWrite(RecordId record, Value value, bool is_delta) : Version{{}, this, value, is_delta} {
+struct TestWrite final : WriteSource, KeyVersion {
+  TestWrite(RecordId record, Value value, bool is_delta) : KeyVersion{{}, this, value, is_delta} {
     this->record = record;
     dependencies.add_position({1, 1, record});
   }

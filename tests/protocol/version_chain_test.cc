@@ -96,7 +96,7 @@ TEST_F(VersionChainTest, MatchesAReplayOfItsWritesUnderRandomChanges) {
       writes_.erase(write);
     }
     int64_t expected_value = base;
-    const Version* first_trailing_delta = nullptr;
+    const KeyVersion* first_trailing_delta = nullptr;
     for (const TestWrite& write : writes_) {
       expected_value = apply_write(expected_value, write);
       if (!write.is_delta || first_trailing_delta == nullptr)

@@ -45,7 +45,7 @@ bool KeyObserver::check_readers() {
 }
 
 bool KeyObserver::observe_exact_write(Key& key) {
-  const Version* write = key.versions.get_last_exact_write();
+  const KeyVersion* write = key.versions.get_last_exact_write();
   if (is_planted(PlantedBug::drop_dependency)) return true;
   if (write == nullptr) return true;
   evaluation_.dependencies.merge_vector(write->source->dependencies);
@@ -53,7 +53,7 @@ bool KeyObserver::observe_exact_write(Key& key) {
 }
 
 bool KeyObserver::observe_deltas(Key& key) {
-  const Version* oldest_delta = key.versions.get_first_trailing_delta();
+  const KeyVersion* oldest_delta = key.versions.get_first_trailing_delta();
   if (is_planted(PlantedBug::drop_dependency)) return true;
   if (oldest_delta == nullptr) return true;
   if (!check_punctuality(key, *oldest_delta)) return false;
@@ -66,7 +66,7 @@ bool KeyObserver::check_earlier_writes(Key& key) {
   return writes.empty() || check_punctuality(key, writes.front());
 }
 
-bool KeyObserver::check_punctuality(Key& key, const Version& write) {
+bool KeyObserver::check_punctuality(Key& key, const KeyVersion& write) {
   const Duration expected_delay = cluster_view_.get_max_normal_round_trip() + options_.heartbeat_interval;
   const bool is_old = clock_.now - write.source->installed_at > expected_delay;
   if (!limits_backlog_ && !(avoids_overdue_writes_ && is_old)) return true;

@@ -52,7 +52,7 @@ class KeyObserver {
   bool check_earlier_writes(Key& key);
   // So would any other write, but it is delayed only once the unresolved writes have reached their limit.
   bool check_write_backlog(Key& key, bool is_delta) {
-    const Version* write = key.versions.find_blocking_write(is_delta);
+    const KeyVersion* write = key.versions.find_blocking_write(is_delta);
     evaluation_.has_blocked_writes |= write != nullptr;
     return write == nullptr || !limits_backlog_ || check_punctuality(key, *write);
   }
@@ -64,7 +64,7 @@ class KeyObserver {
   bool record_readers(Key& key, LockMode mode);
   // Blocks the piece if another shard is late for `write`. Building on it would spread that shard's stall or
   // rollback.
-  bool check_punctuality(Key& key, const Version& write);
+  bool check_punctuality(Key& key, const KeyVersion& write);
 
   const ShardId shard_;
   const ProtocolOptions& options_;

@@ -67,7 +67,7 @@ class KeyRef {
 };
 
 // A version together with the key that lists it.
-struct Write : Version {
+struct Write : KeyVersion {
   Write() {}  // NOLINT(modernize-use-equals-default): a member of the union has a constructor.
 
   KeyRef key;

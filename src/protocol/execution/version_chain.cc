@@ -10,7 +10,7 @@ constexpr uint32_t kMinSummarizedDeltaCount = 8;
 
 }  // namespace
 
-const Version* VersionChain::get_first_trailing_delta() const {
+const KeyVersion* VersionChain::get_first_trailing_delta() const {
   if (delta_count_ == 0) return nullptr;
   return last_exact_write_ == nullptr ? &writes_.front()
                                       : &*std::next(writes_.iterator_to(*last_exact_write_));
@@ -54,13 +54,13 @@ bool VersionChain::unload_base() {
   return true;
 }
 
-void VersionChain::append_write(Version& write) {
+void VersionChain::append_write(KeyVersion& write) {
   TIDELINE_CHECK(writes_.empty() || writes_.back().source->record <= write.source->record);
   writes_.push_back(write);
   count_write(write);
 }
 
-void VersionChain::count_write(const Version& write) {
+void VersionChain::count_write(const KeyVersion& write) {
   if (write.is_delta) {
     ++delta_count_;
     deltas_.add_amount(write.value.integer);
@@ -76,19 +76,19 @@ void VersionChain::recount_writes() {
   last_exact_write_ = nullptr;
   delta_count_ = 0;
   deltas_ = {};
-  for (const Version& write : writes_) count_write(write);
+  for (const KeyVersion& write : writes_) count_write(write);
 }
 
-bool VersionChain::can_resolve(const Version& write) const {
+bool VersionChain::can_resolve(const KeyVersion& write) const {
   if (!write.is_delta && is_planted(PlantedBug::resolve_out_of_order)) return true;
   if (!write.is_delta) return &writes_.front() == &write;
   if (last_exact_write_ == nullptr) return true;
   if (is_trailing(write)) return false;
   return std::all_of(writes_.begin(), writes_.iterator_to(write),
-                     [](const Version& earlier) { return earlier.is_delta; });
+                     [](const KeyVersion& earlier) { return earlier.is_delta; });
 }
 
-const Value& VersionChain::resolve_write(Version& write) {
+const Value& VersionChain::resolve_write(KeyVersion& write) {
   write.unlink();
   if (write.is_delta) {
     TIDELINE_CHECK(has_base_);
@@ -108,7 +108,7 @@ const Value& VersionChain::resolve_write(Version& write) {
   return base_;
 }
 
-void VersionChain::roll_back_write(Version& write) {
+void VersionChain::roll_back_write(KeyVersion& write) {
   write.unlink();
   delta_summary_.reset();
   if (write.is_delta && is_trailing(write)) {

@@ -20,7 +20,7 @@ struct WriteSource : DurabilityWaiter {
   Time installed_at;
 };
 
-struct Version : ListHook<Version> {
+struct KeyVersion : ListHook<KeyVersion> {
   WriteSource* source = nullptr;
   // For a delta, the amount.
   Value value;
@@ -29,7 +29,7 @@ struct Version : ListHook<Version> {
 
 class VersionChain {
  public:
-  using VersionList = IntrusiveList<Version, Version>;
+  using VersionList = IntrusiveList<KeyVersion, KeyVersion>;
 
   bool has_base() const { return has_base_; }
   // True if get_value needs nothing from the store.
@@ -48,9 +48,9 @@ class VersionChain {
 
   const VersionList& get_unresolved_writes() const { return writes_; }
   // Returns the last unresolved write that is not a delta, or null.
-  const Version* get_last_exact_write() const { return last_exact_write_; }
+  const KeyVersion* get_last_exact_write() const { return last_exact_write_; }
   // Returns the oldest trailing delta, or null.
-  const Version* get_first_trailing_delta() const;
+  const KeyVersion* get_first_trailing_delta() const;
   const DeltaSums& get_trailing_sums() const { return deltas_; }
   bool has_trailing_deltas() const { return delta_count_ > 0; }
   void merge_trailing_dependencies(const DurabilityTracker& tracker, DependencyVector& dependencies);
@@ -64,28 +64,28 @@ class VersionChain {
   }
   // Frees the base, unless a write has replaced it since load_base. Returns true if it did.
   bool unload_base();
-  void append_write(Version& write);
+  void append_write(KeyVersion& write);
   // A key's writes reach the store in log order. Only a delta may pass, and only other deltas.
-  bool can_resolve(const Version& write) const;
+  bool can_resolve(const KeyVersion& write) const;
   // Returns the oldest write that a new one could not pass, or null.
-  const Version* find_blocking_write(bool is_delta) const {
+  const KeyVersion* find_blocking_write(bool is_delta) const {
     return writes_.empty() || (is_delta && last_exact_write_ == nullptr) ? nullptr : &writes_.front();
   }
   // Moves `write` into the base, and returns the new base. The base keeps the bytes of `write` until
   // release_write.
-  const Value& resolve_write(Version& write);
+  const Value& resolve_write(KeyVersion& write);
   // Frees the copy that set_base has made of the resolved `write`. The base keeps the bytes of `write` until
   // release_write.
-  void share_base(const Version& write) {
+  void share_base(const KeyVersion& write) {
     base_ = write.value;
     base_write_ = &write;
     base_bytes_.reset();
   }
   // Copies the base if it has the bytes of the resolved `write`, which is about to be destroyed.
-  void release_write(const Version& write) {
+  void release_write(const KeyVersion& write) {
     if (base_write_ == &write) set_base(write.value);
   }
-  void roll_back_write(Version& write);
+  void roll_back_write(KeyVersion& write);
 
  private:
   // The merged dependencies of the trailing deltas up to `last_record`.
@@ -94,18 +94,18 @@ class VersionChain {
     RecordId last_record = 0;
   };
 
-  bool is_trailing(const Version& delta) const {
+  bool is_trailing(const KeyVersion& delta) const {
     return last_exact_write_ == nullptr || last_exact_write_->source->record < delta.source->record;
   }
   // Accounts for `write`, which follows all that have been counted.
-  void count_write(const Version& write);
+  void count_write(const KeyVersion& write);
   void recount_writes();
 
   // Its bytes belong to base_write_ or to base_bytes_.
   Value base_;
-  const Version* base_write_ = nullptr;
+  const KeyVersion* base_write_ = nullptr;
   VersionList writes_;
-  const Version* last_exact_write_ = nullptr;
+  const KeyVersion* last_exact_write_ = nullptr;
   uint32_t delta_count_ = 0;
   bool has_base_ = false;
   bool is_base_loaded_ = false;

@@ -272,7 +272,7 @@ void WriteSets::resolve_set(WriteSet& set) {
 
 void WriteSets::queue_successors(Key& key, bool include_all_deltas) {
   if (!include_all_deltas && key.versions.get_last_exact_write() == nullptr) return;
-  for (const Version& write : key.versions.get_unresolved_writes()) {
+  for (const KeyVersion& write : key.versions.get_unresolved_writes()) {
     if (write.is_delta && !include_all_deltas) return;
     if (auto& set = static_cast<WriteSet&>(*write.source); set.is_confirmed) {
       set.ListHook<WriteSet>::unlink();

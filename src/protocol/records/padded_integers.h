@@ -6,19 +6,12 @@
 #include <optional>
 #include <string_view>
 
+#include "base/unaligned_word.h"
 #include "base/varint.h"
 
 namespace tideline {
 
 constexpr size_t kIntegerPaddingBytes = 24;
-
-inline uint64_t load_word(const char* bytes) {
-  uint64_t word = 0;
-  std::memcpy(&word, bytes, sizeof word);
-  return word;
-}
-
-inline void store_word(char* bytes, uint64_t word) { std::memcpy(bytes, &word, sizeof word); }
 
 // Returns the size of the varint at `cursor`. A malformed one ends after kMaxVarintBytes.
 inline size_t measure_padded_varint(const char* cursor) {

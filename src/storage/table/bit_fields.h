@@ -4,22 +4,15 @@
 #include <array>
 #include <bit>
 #include <cstdint>
-#include <cstring>
 #include <utility>
+
+#include "base/unaligned_word.h"
 
 namespace tideline {
 
 constexpr size_t kWordBytes = 8;
 // BitWriter and read_bits touch up to this many bytes after a stream.
 constexpr size_t kBitStreamPaddingBytes = kWordBytes + 1;
-
-inline uint64_t load_word(const char* bytes) {
-  uint64_t word = 0;
-  std::memcpy(&word, bytes, sizeof(word));
-  return word;
-}
-
-inline void store_word(char* bytes, uint64_t word) { std::memcpy(bytes, &word, sizeof(word)); }
 
 constexpr size_t get_word_count(size_t size) { return (size + kWordBytes - 1) / kWordBytes; }
 

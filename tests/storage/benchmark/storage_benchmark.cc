@@ -10,7 +10,7 @@
 #include <fstream>
 #include <thread>
 
-#include "shard_load.h"
+#include "shard_workload.h"
 #include "storage/io/file_system.h"
 #include "storage/io/thread_pool.h"
 
@@ -120,7 +120,7 @@ class Benchmark {
         run_worker(worker);
         // Only a poll releases flushed buffers, for whose memory another worker may be waiting.
         for (--running_count; running_count > 0; std::this_thread::sleep_for(std::chrono::milliseconds(1)))
-          std::ranges::for_each(loads_[worker], &ShardLoad::poll_store);
+          std::ranges::for_each(loads_[worker], &ShardWorkload::poll_store);
       });
     }
   }
@@ -128,10 +128,10 @@ class Benchmark {
   void apply_work(uint16_t worker) {
     const double start_seconds = get_thread_cpu_seconds();
     bool has_epoch = false;
-    for (ShardLoad& load : loads_[worker]) has_epoch |= load.apply_work(storage_->get_log(worker));
+    for (ShardWorkload& load : loads_[worker]) has_epoch |= load.apply_work(storage_->get_log(worker));
     if (has_epoch) storage_->get_log(worker).submit_batch();
     worker_cpu_seconds_[worker] += get_thread_cpu_seconds() - start_seconds;
-    while (std::ranges::count(loads_[worker], false, &ShardLoad::poll_store) > 0) {
+    while (std::ranges::count(loads_[worker], false, &ShardWorkload::poll_store) > 0) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
@@ -139,22 +139,22 @@ class Benchmark {
   void load_accounts(uint16_t worker) {
     for (bool has_more = true; has_more;) {
       has_more = false;
-      for (ShardLoad& load : loads_[worker]) has_more |= load.generate_accounts(500);
+      for (ShardWorkload& load : loads_[worker]) has_more |= load.generate_accounts(500);
       apply_work(worker);
     }
   }
 
   void flush_buffers() {
-    for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::start_checkpoint);
+    for (auto& loads : loads_) std::ranges::for_each(loads, &ShardWorkload::start_checkpoint);
     while (read_totals()["store_write_buffer_bytes"] > 0) {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
-      for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::poll_store);
+      for (auto& loads : loads_) std::ranges::for_each(loads, &ShardWorkload::poll_store);
     }
   }
 
   // Leaves each leader with the empty row cache and the cold page cache of a former follower.
   void take_over_shards() {
-    for (auto& loads : loads_) std::ranges::for_each(loads, &ShardLoad::restart_serving);
+    for (auto& loads : loads_) std::ranges::for_each(loads, &ShardWorkload::restart_serving);
     evict_tables();
   }
 
@@ -173,13 +173,13 @@ class Benchmark {
   // One iteration per millisecond of offered load.
   void run_transactions(uint16_t worker, bool has_sum) {
     const Clock::time_point start_time = Clock::now();
-    if (has_sum) std::ranges::for_each(loads_[worker], &ShardLoad::start_sum);
+    if (has_sum) std::ranges::for_each(loads_[worker], &ShardWorkload::start_sum);
     for (size_t tick = 0; tick < size_t{1000} * options_.interval_seconds; ++tick) {
       std::this_thread::sleep_until(start_time + std::chrono::milliseconds(tick));
       const size_t count = options_.shard_rate * (tick + 1) / 1000 - options_.shard_rate * tick / 1000;
-      for (ShardLoad& load : loads_[worker]) load.generate_transactions(count);
+      for (ShardWorkload& load : loads_[worker]) load.generate_transactions(count);
       apply_work(worker);
-      if (std::ranges::any_of(loads_[worker], &ShardLoad::is_summing))
+      if (std::ranges::any_of(loads_[worker], &ShardWorkload::is_summing))
         sum_seconds_[worker] = get_seconds_since(start_time);
     }
   }
@@ -201,7 +201,7 @@ class Benchmark {
     }
     for (uint16_t worker = 0; worker < kWorkerCount; ++worker) {
       totals["worker"] += worker_cpu_seconds_[worker];
-      for (const ShardLoad& load : loads_[worker]) {
+      for (const ShardWorkload& load : loads_[worker]) {
         totals["transactions"] += static_cast<double>(load.totals.transaction_count) / kReplicaCount;
         totals["rows"] += static_cast<double>(load.totals.row_count);
         totals["row_bytes"] += static_cast<double>(load.totals.row_bytes);
@@ -217,7 +217,7 @@ class Benchmark {
   std::string take_read_latencies() {
     std::vector<float> latencies = {0};
     for (auto& loads : loads_) {
-      for (ShardLoad& load : loads) {
+      for (ShardWorkload& load : loads) {
         std::ranges::copy(std::exchange(load.totals.read_latencies_ms, {}), std::back_inserter(latencies));
       }
     }
@@ -275,7 +275,7 @@ class Benchmark {
   Topology topology_;
   const StorageConfig config_;
   std::unique_ptr<NodeStorage> storage_;
-  std::array<std::deque<ShardLoad>, kWorkerCount> loads_;
+  std::array<std::deque<ShardWorkload>, kWorkerCount> loads_;
   std::array<double, kWorkerCount> worker_cpu_seconds_{};
   std::array<double, kWorkerCount> sum_seconds_{};
 };

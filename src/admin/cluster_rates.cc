@@ -1,4 +1,4 @@
-#include "admin/cluster_load.h"
+#include "admin/cluster_rates.h"
 
 #include <absl/status/statusor.h>
 #include <fmt/core.h>
@@ -31,7 +31,7 @@ absl::StatusOr<v1::LoadReport> fetch_load_report(const NodeReport& node,
   return report;
 }
 
-void add_report(const v1::LoadReport& report, ClusterLoad& load) {
+void add_report(const v1::LoadReport& report, ClusterRates& load) {
   const double seconds = static_cast<double>(report.duration_us()) / 1e6;
   const auto add_counts = [&](const v1::TransactionCounts& counts, LoadRate& rate) {
     rate.transactions_per_second += static_cast<double>(counts.transaction_count()) / seconds;
@@ -47,9 +47,9 @@ void add_report(const v1::LoadReport& report, ClusterLoad& load) {
 
 }  // namespace
 
-ClusterLoad sample_cluster_load(const ClusterStatus& status,
-                                const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                                Duration duration) {
+ClusterRates sample_cluster_rates(const ClusterStatus& status,
+                                  const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                  Duration duration) {
   // A node that several endpoints name is asked once.
   std::map<std::string, std::future<absl::StatusOr<v1::LoadReport>>> reports;
   for (const NodeReport& node : status.nodes) {
@@ -57,7 +57,7 @@ ClusterLoad sample_cluster_load(const ClusterStatus& status,
     if (node.is_inactive() || reports.contains(name)) continue;
     reports[name] = std::async(std::launch::async, fetch_load_report, node, credentials, duration);
   }
-  ClusterLoad load;
+  ClusterRates load;
   for (auto& [name, future] : reports) {
     if (const absl::StatusOr<v1::LoadReport> report = future.get(); report.ok()) {
       add_report(*report, load);

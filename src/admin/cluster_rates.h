@@ -17,7 +17,7 @@ struct LoadRate {
   double writes_per_second = 0;
 };
 
-struct ClusterLoad {
+struct ClusterRates {
   LoadRate total;
   std::map<std::string, LoadRate> partitions;
   std::map<ShardId, LoadRate> shards;
@@ -28,8 +28,8 @@ struct ClusterLoad {
 };
 
 // Has the nodes of `status` sample their clients' transactions for `duration`. Throws if none does.
-ClusterLoad sample_cluster_load(const ClusterStatus& status,
-                                const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                                Duration duration);
+ClusterRates sample_cluster_rates(const ClusterStatus& status,
+                                  const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                  Duration duration);
 
 }  // namespace tideline

@@ -15,7 +15,7 @@ struct ActiveMove {
   uint64_t total_bytes = 0;
 };
 
-class MoveProgress {
+class MoveTracker {
  public:
   void record_sample(const Topology& topology, const ClusterLoad& load, Time now);
 

@@ -1,4 +1,4 @@
-#include "controller/move_progress.h"
+#include "controller/move_tracker.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ constexpr Duration kMaxSeriesGap = std::chrono::seconds(5);
 
 }  // namespace
 
-void MoveProgress::record_sample(const Topology& topology, const ClusterLoad& load, Time now) {
+void MoveTracker::record_sample(const Topology& topology, const ClusterLoad& load, Time now) {
   sample_time_ = now;
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (topology.shards[shard].is_moving()) {
@@ -28,7 +28,7 @@ void MoveProgress::record_sample(const Topology& topology, const ClusterLoad& lo
   if (!moves_.empty()) last_active_time_ = now;
 }
 
-void MoveProgress::update_move(const Topology& topology, const ClusterLoad& load, ShardId shard) {
+void MoveTracker::update_move(const Topology& topology, const ClusterLoad& load, ShardId shard) {
   Move& move = moves_[shard];
   const uint64_t placement_version = topology.shards[shard].placement_version;
   const ReplicaLoad* leader = load.shards[shard].leader_load;
@@ -51,13 +51,13 @@ void MoveProgress::update_move(const Topology& topology, const ClusterLoad& load
   move = {placement_version, copied_bytes, total_bytes, applied_index, move.progress_time};
 }
 
-std::vector<ActiveMove> MoveProgress::list_moves() const {
+std::vector<ActiveMove> MoveTracker::list_moves() const {
   std::vector<ActiveMove> moves;
   for (const auto& [shard, move] : moves_) moves.push_back({shard, move.copied_bytes, move.total_bytes});
   return moves;
 }
 
-std::optional<Duration> MoveProgress::estimate_time(size_t move_count, uint64_t byte_count) const {
+std::optional<Duration> MoveTracker::estimate_time(size_t move_count, uint64_t byte_count) const {
   uint64_t done_cost = finished_cost_;
   for (const auto& [shard, move] : moves_) done_cost += move.copied_bytes;
   // A few bytes say nothing about the fixed costs.

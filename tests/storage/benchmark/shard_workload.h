@@ -24,7 +24,7 @@ struct LoadOptions {
   bool has_local_reads = false;
 };
 
-class ShardLoad {
+class ShardWorkload {
  public:
   struct Totals {
     uint64_t transaction_count = 0;
@@ -39,7 +39,7 @@ class ShardLoad {
     uint64_t summed_row_count = 0;
   };
 
-  ShardLoad(StoredReplica& replica, bool is_leader, const LoadOptions& options)
+  ShardWorkload(StoredReplica& replica, bool is_leader, const LoadOptions& options)
       : shard_(replica.shard),
         store_(*replica.store),
         is_leader_(is_leader),
