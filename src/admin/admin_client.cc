@@ -11,6 +11,7 @@
 
 #include "admin/admin_credentials.h"
 #include "admin/move_status.h"
+#include "admin/resend_timer.h"
 #include "admin/topology_client.h"
 #include "config/units.h"
 #include "rpc/metadata_keys.h"
@@ -24,7 +25,6 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMovePollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
-constexpr Duration kResendInterval = std::chrono::seconds(1);
 // Several times what an epoch needs to reach every store, at the longest round trip between two regions.
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
@@ -57,31 +57,11 @@ void poll_until_done(Duration timeout, std::string_view goal,
   }
 }
 
-// Says when to repeat a request that may have been lost. The interval doubles, so that slow work completes.
-class ResendTimer {
- public:
-  bool is_due() const { return Clock::now() >= next_time_; }
-  void record_send() {
-    next_time_ = Clock::now() + interval_;
-    interval_ *= 2;
-  }
-
- private:
-  Clock::time_point next_time_;
-  Duration interval_ = kResendInterval;
-};
-
 // A client without a topology knows the shards only from the nodes that answer.
 std::vector<std::string> list_causes_of_missing_shards(const ClusterStatus& status) {
   std::vector<std::string> causes = status.list_problems();
   causes.emplace_back("no node has reported the shards");
   return causes;
-}
-
-const ShardReport& get_shard(const ClusterStatus& status, ShardId shard) {
-  if (shard < status.shards.size()) return status.shards[shard];
-  throw std::runtime_error(
-      fmt::format("shard {} does not exist; expected 0 to {}", shard, status.shards.size() - 1));
 }
 
 // A leader that has not received the request may be about to return the shard to its home.
@@ -116,77 +96,7 @@ void set_memberships(const Topology& topology, std::vector<NodeReport>& reports)
                 [](const NodeReport& report) { return report.membership == NodeMembership::kRemoved; });
 }
 
-struct PendingComparison {
-  // Returns the digests once all replicas have one for the same epoch, later than previous_index.
-  std::optional<ReplicaComparison> find_new_digests(const ShardReport& shard) {
-    if (shard.replicas.size() != kReplicaCount) return std::nullopt;
-    if (!previous_index) {
-      for (const auto& [node_name, replica] : shard.replicas)
-        previous_index =
-            std::max({previous_index.value_or(0), replica.applied_index(), replica.digest_index()});
-    }
-    ReplicaComparison comparison{shard.shard, shard.replicas[0].status.digest_index()};
-    for (const auto& [node_name, replica] : shard.replicas) {
-      if (replica.digest_index() != comparison.epoch_index || replica.digest_index() <= previous_index)
-        return std::nullopt;
-      comparison.digests[node_name] = replica.digest();
-    }
-    return comparison;
-  }
-
-  // The last epoch that a replica had applied in the first status that has all replicas. A digest up to it
-  // belongs to an earlier comparison, even if it completes later.
-  std::optional<EpochIndex> previous_index;
-  bool is_requested = false;
-  ResendTimer resend_timer;
-};
-
-bool is_computing_digest(const ShardReport& shard) {
-  return std::ranges::any_of(
-      shard.replicas, [](const ReplicaReport& replica) { return replica.status.is_computing_digest(); });
-}
-
-// The further digests that each node may start. A digest keeps the tables that compactions replace, also
-// while it waits for a thread, and goes on after the command has ended.
-class DigestSlots {
- public:
-  DigestSlots(const ClusterStatus& status, const std::map<ShardId, PendingComparison>& pending) {
-    for (const NodeReport& node : status.nodes) {
-      if (!node.status) continue;
-      const uint64_t count = kMaxDigestBytesPerNode * node.status->replicas_size() /
-                             std::max<uint64_t>(node.status->disk_used_bytes(), 1);
-      free_counts_[node.name] = std::max(static_cast<int64_t>(count), kMinDigestsPerNode);
-    }
-    for (const ShardReport& shard : status.shards) {
-      const auto entry = pending.find(shard.shard);
-      if (is_computing_digest(shard) || (entry != pending.end() && entry->second.is_requested))
-        take_slots(shard);
-    }
-  }
-
-  bool has_slots(const ShardReport& shard) const {
-    return std::ranges::all_of(
-        shard.replicas, [&](const ReplicaReport& replica) { return free_counts_.at(replica.node_name) > 0; });
-  }
-  void take_slots(const ShardReport& shard) {
-    for (const ReplicaReport& replica : shard.replicas) --free_counts_.at(replica.node_name);
-  }
-
- private:
-  // As many as a node computes at once, or more if its replicas are small.
-  static constexpr int64_t kMinDigestsPerNode = 2;
-  static constexpr uint64_t kMaxDigestBytesPerNode = uint64_t{256} << 20;
-
-  // By node name.
-  std::map<std::string, int64_t> free_counts_;
-};
-
 }  // namespace
-
-bool ReplicaComparison::are_equal() const {
-  return std::ranges::all_of(digests,
-                             [&](const auto& entry) { return entry.second == digests.begin()->second; });
-}
 
 AdminClient::AdminClient(const ClusterConfig& config, const std::string& identity)
     : cluster_id_(config.cluster_id),
@@ -416,7 +326,7 @@ void AdminClient::move_leader(ShardId shard, const std::string& node_name, Durat
   poll_until_done(timeout, fmt::format("node {} to lead shard {}", node_name, shard), [&] {
     const ClusterStatus status = collect_status();
     if (status.shards.empty()) return list_causes_of_missing_shards(status);
-    const std::string& leader = get_shard(status, shard).leader;
+    const std::string& leader = status.get_shard(shard).leader;
     std::vector<std::string> causes = status.list_problems();
     if (leader == node_name) {
       const NodeReport target = find_node_report(status, node_name);
@@ -462,51 +372,38 @@ void AdminClient::flush_write_buffers(Duration timeout) const {
 std::vector<ReplicaComparison> AdminClient::compare_replicas(const std::vector<ShardId>& shards,
                                                              Duration timeout,
                                                              const ComparisonProgress& progress) const {
-  std::map<ShardId, PendingComparison> pending;
-  for (const ShardId shard : shards) pending.try_emplace(shard);
-  std::vector<ReplicaComparison> comparisons;
+  ReplicaComparer comparer(shards);
   Clock::time_point start_time = Clock::now();
   const auto advance_comparisons = [&] {
     const ClusterStatus status = collect_status();
     if (status.shards.empty()) return list_causes_of_missing_shards(status);
-    if (pending.empty()) {
-      for (const ShardReport& shard : status.shards) pending.try_emplace(shard.shard);
-    }
-    for (auto entry = pending.begin(); entry != pending.end();) {
-      const auto comparison = entry->second.find_new_digests(get_shard(status, entry->first));
-      if (comparison) comparisons.push_back(*comparison);
-      entry = comparison ? pending.erase(entry) : std::next(entry);
-    }
-    std::vector<ShardId> pending_shards;
-    for (const auto& [shard, state] : pending) {
-      pending_shards.push_back(shard);
-      if (progress.extends_timeout && is_computing_digest(status.shards[shard])) start_time = Clock::now();
-    }
-    if (progress.on_poll) progress.on_poll(comparisons, pending_shards);
+    comparer.record_status(status);
+    const std::vector<ShardId> pending_shards = comparer.list_pending_shards();
+    if (progress.extends_timeout && comparer.has_running_digest(status)) start_time = Clock::now();
+    if (progress.on_poll) progress.on_poll(comparer.get_comparisons(), pending_shards);
+    if (pending_shards.empty()) return std::vector<std::string>();
+
     std::vector<std::string> causes = status.list_problems();
     const bool has_only_healthy_endpoints = !topology_ && causes.empty();
-    DigestSlots slots(status, pending);
-    for (auto& [shard, state] : pending) {
-      causes.push_back(
-          fmt::format("shard {} lacks a digest from one of its {} replicas", shard, kReplicaCount));
-      const ShardReport& report = status.shards[shard];
-      if (has_only_healthy_endpoints && report.replicas.size() < kReplicaCount) {
+    for (const ShardId shard : pending_shards) {
+      const size_t replica_count = status.shards[shard].replicas.size();
+      if (has_only_healthy_endpoints && replica_count < kReplicaCount) {
         throw std::runtime_error(fmt::format(
             "the endpoints have {} of the {} replicas of shard {}; pass an --endpoint for each, or --config",
-            report.replicas.size(), kReplicaCount, shard));
+            replica_count, kReplicaCount, shard));
       }
-      if (report.replicas.size() != kReplicaCount || is_computing_digest(report) ||
-          !(state.is_requested ? state.resend_timer.is_due() : slots.has_slots(report)))
-        continue;
+      causes.push_back(
+          fmt::format("shard {} lacks a digest from one of its {} replicas", shard, kReplicaCount));
+    }
+    comparer.request_digests(status, [&](ShardId shard) {
       v1::RequestDigestRequest request;
       request.set_shard(shard);
-      if (!send_request(status, request, &v1::Admin::Stub::RequestDigest)) continue;
-      state.resend_timer.record_send();
-      if (!std::exchange(state.is_requested, true)) slots.take_slots(report);
-    }
-    return pending.empty() ? std::vector<std::string>() : causes;
+      return send_request(status, request, &v1::Admin::Stub::RequestDigest);
+    });
+    return causes;
   };
   poll_until_done(timeout, "digests", advance_comparisons, &start_time);
+  std::vector<ReplicaComparison> comparisons = comparer.get_comparisons();
   std::ranges::sort(comparisons, {}, &ReplicaComparison::shard);
   return comparisons;
 }

@@ -14,22 +14,13 @@
 #include <vector>
 
 #include "admin/cluster_status.h"
+#include "admin/replica_comparer.h"
 #include "config/cluster_config.h"
 #include "tideline/v1/tideline.grpc.pb.h"
 
 namespace tideline {
 
 enum class LeaderRequirement : uint8_t { kPreferredNode, kAnyNode };
-
-struct ReplicaComparison {
-  ShardId shard = 0;
-  // The epoch at which the replicas computed their digests.
-  EpochIndex epoch_index = 0;
-  // By node name.
-  std::map<std::string, uint64_t> digests;
-
-  bool are_equal() const;
-};
 
 struct ComparisonProgress {
   // Receives, after each poll, the comparisons so far and the other shards.

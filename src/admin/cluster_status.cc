@@ -157,6 +157,12 @@ bool ShardReport::is_behind(const v1::ReplicaStatus& replica) const {
          replica.last_index() + kMaxFollowerLagEpochs < durable_index;
 }
 
+const ShardReport& ClusterStatus::get_shard(ShardId shard) const {
+  if (shard < shards.size()) return shards[shard];
+  throw std::runtime_error(
+      fmt::format("shard {} does not exist; expected 0 to {}", shard, shards.size() - 1));
+}
+
 void ClusterStatus::require_epochs_of(const ClusterStatus& earlier_status) {
   for (size_t shard = 0; shard < std::min(shards.size(), earlier_status.shards.size()); ++shard) {
     const ShardReport& earlier = earlier_status.shards[shard];

@@ -81,6 +81,8 @@ struct ClusterStatus {
   // Only AdminClient::fetch_moves sets it.
   v1::MovesResponse moves;
 
+  // Throws if `shard` does not exist.
+  const ShardReport& get_shard(ShardId shard) const;
   // Makes each replica count as behind unless it has applied all epochs of its shard in `earlier_status`.
   void require_epochs_of(const ClusterStatus& earlier_status);
   bool has_replica_behind() const;
