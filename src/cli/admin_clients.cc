@@ -5,9 +5,8 @@
 namespace tideline {
 
 AdminClient make_admin_client(const ConnectionFlags& flags) {
-  ConnectionTarget target = flags.resolve_target();
+  const ConnectionTarget target = flags.resolve_target();
   if (!target.config) return {target.endpoints, target.tls_directory, target.identity};
-  target.config->tls_directory = target.tls_directory;
   return AdminClient(*target.config, target.identity);
 }
 

@@ -90,7 +90,6 @@ bench::Target BenchTargetFlags::resolve_target() const {
   bench::Target target{.config = std::move(*resolved.config),
                        .config_file = connection.config_file,
                        .overwrite_policy = overwrite_policy};
-  target.config.tls_directory = resolved.tls_directory;
   target.config = fetch_active_config(target.config);
   if (!connection.cluster_directory.empty()) {
     target.config_file = LocalCluster::find_config_file(connection.cluster_directory);

@@ -31,6 +31,11 @@ void ConnectionFlags::add_options(CLI::App& command) {
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
 }
 
+void ConnectionFlags::add_cluster_options(CLI::App& command) {
+  add_options(command);
+  command.remove_option(command.get_option("--site"));
+}
+
 bool ConnectionFlags::has_target() const {
   return !cluster_directory.empty() || !config_file.empty() || !endpoints.empty();
 }
@@ -52,6 +57,7 @@ ConnectionTarget ConnectionFlags::resolve_target() const {
     target.tls_directory = config.tls_directory;
   }
   if (!tls_directory.empty()) target.tls_directory = tls_directory;
+  if (target.config) target.config->tls_directory = target.tls_directory;
   if (!identity.empty() && target.tls_directory.empty())
     throw std::runtime_error("--identity requires --tls-dir, or tls_directory in the cluster file");
   target.identity = identity;

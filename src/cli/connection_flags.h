@@ -18,7 +18,7 @@ struct ConnectionTarget {
   std::filesystem::path tls_directory;
   // The name of the certificate. Empty means that of its role.
   std::string identity;
-  // Set with --dir or --config.
+  // Set with --dir or --config. It has the same tls_directory.
   std::optional<ClusterConfig> config;
 };
 
@@ -33,6 +33,8 @@ struct ConnectionFlags {
   // Registers --dir, --config, --site, --endpoint, --tls-dir and --identity. This object must outlive the
   // parsing.
   void add_options(CLI::App& command);
+  // Like add_options, without --site, for a command that contacts all nodes.
+  void add_cluster_options(CLI::App& command);
   // True if --dir, --config or --endpoint was given.
   bool has_target() const;
   // Throws if the flags name no cluster, or an unknown site or a malformed address.

@@ -191,8 +191,7 @@ void run_locate(const LocateFlags& flags) {
 
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description, auto& flags) {
   CLI::App& command = *app.add_subcommand(name, description);
-  flags.connection.add_options(command);
-  command.remove_option(command.get_option("--site"));
+  flags.connection.add_cluster_options(command);
   command.add_flag("--json", flags.prints_json, "Print one line of JSON");
   return command;
 }

@@ -39,12 +39,6 @@ std::function<void()> make_progress_printer(const ConnectionFlags& connection) {
   };
 }
 
-std::string format_desired_copies(const Topology& topology, uint32_t shard) {
-  std::vector<std::string_view> names;
-  for (const NodeId node : topology.shards.at(shard).replicas) names.push_back(topology.nodes[node].name);
-  return fmt::to_string(fmt::join(names, ", "));
-}
-
 void run_move_replica(const PlacementFlags& flags) {
   TopologyClient client = make_topology_client(flags.connection.resolve_target());
   const auto shard = static_cast<ShardId>(flags.move.shard);
@@ -78,8 +72,7 @@ void run_drain_node(const PlacementFlags& flags) {
 CLI::App& add_command(CLI::App& app, const std::shared_ptr<PlacementFlags>& flags, const std::string& name,
                       const std::string& description, void (*run_command)(const PlacementFlags&)) {
   CLI::App& command = *app.add_subcommand(name, description);
-  flags->connection.add_options(command);
-  command.remove_option(command.get_option("--site"));
+  flags->connection.add_cluster_options(command);
   add_duration_option(command, "--timeout", flags->timeout,
                       "How long to wait; a confirmed request stays in force");
   command.callback([=] { run_command(*flags); });

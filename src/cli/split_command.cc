@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/throw_on_error.h"
 #include "cli/admin_clients.h"
 #include "cli/commands.h"
 #include "cli/standard_streams.h"
@@ -43,10 +44,7 @@ void wait_until_serving(const AdminClient& client, ShardId child, Duration timeo
 // It checks all arguments first, because a split cannot be undone.
 std::set<uint32_t> select_parents(const SplitFlags& flags, const Topology& topology) {
   std::set<uint32_t> parents(flags.shards.begin(), flags.shards.end());
-  for (const uint32_t shard : parents) {
-    if (const absl::Status status = check_shard_exists(topology, shard); !status.ok())
-      throw std::runtime_error(std::string(status.message()));
-  }
+  for (const uint32_t shard : parents) throw_on_error(check_shard_exists(topology, shard));
   for (ShardId shard = 0; flags.splits_all && shard < topology.shards.size(); ++shard) {
     if (topology.splits.compute_partitions(shard).only_partition.empty()) parents.insert(shard);
   }
@@ -80,8 +78,7 @@ void add_split_command(CLI::App& app) {
   subjects.add_option("SHARD", flags->shards, "The numbers of the shards to halve");
   subjects.add_flag("--all", flags->splits_all, "Halve every shard");
   subjects.add_option("--partition", flags->partition, "Give this partition a shard of its own");
-  flags->connection.add_options(command);
-  command.remove_option(command.get_option("--site"));
+  flags->connection.add_cluster_options(command);
   add_duration_option(command, "--timeout", flags->timeout, "How long to wait for each split");
   command.callback([=] { run_split_shard(*flags); });
 }

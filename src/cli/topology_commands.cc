@@ -65,8 +65,7 @@ void run_finalize_upgrade(const TopologyFlags& flags) {
 CLI::App& add_command(CLI::App& app, const std::shared_ptr<TopologyFlags>& flags, const std::string& name,
                       const std::string& description, void (*run_command)(const TopologyFlags&)) {
   CLI::App& command = *app.add_subcommand(name, description);
-  flags->connection.add_options(command);
-  command.remove_option(command.get_option("--site"));
+  flags->connection.add_cluster_options(command);
   add_duration_option(command, "--timeout", flags->timeout, "How long to wait for shard 0");
   command.callback([=] { run_command(*flags); });
   return command;

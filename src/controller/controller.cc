@@ -72,7 +72,7 @@ ControllerStep Controller::plan_step(const Topology& topology, Time now) {
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (!topology.shards[shard].is_moving() || load.shards[shard].leader == kNoNode) continue;
     finish_move(shard, load, step);
-    if (step.topology.shards[shard].is_moving()) cancel_move_if_stuck(shard, load, now, step);
+    if (step.topology.shards[shard].is_moving()) cancel_move_if_blocked(shard, load, now, step);
   }
   mark_drained_nodes(load, step);
   // A cancellation may have excluded a node.
@@ -131,8 +131,8 @@ void Controller::finish_move(ShardId shard, const ClusterLoad& load, ControllerS
   step.changes.push_back(fmt::format("shard {} has its desired copies", shard));
 }
 
-void Controller::cancel_move_if_stuck(ShardId shard, const ClusterLoad& load, Time now,
-                                      ControllerStep& step) {
+void Controller::cancel_move_if_blocked(ShardId shard, const ClusterLoad& load, Time now,
+                                        ControllerStep& step) {
   Topology& topology = step.topology;
   const ReplicaLoad& leader = *load.shards[shard].leader_load;
   for (const NodeId target : list_incoming_nodes(topology, load, shard)) {

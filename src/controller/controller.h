@@ -51,7 +51,7 @@ class Controller {
 
   ClusterLoad merge_reports(const Topology& topology, Time now) const;
   void finish_move(ShardId shard, const ClusterLoad& load, ControllerStep& step) const;
-  void cancel_move_if_stuck(ShardId shard, const ClusterLoad& load, Time now, ControllerStep& step);
+  void cancel_move_if_blocked(ShardId shard, const ClusterLoad& load, Time now, ControllerStep& step);
   void mark_drained_nodes(const ClusterLoad& load, ControllerStep& step);
 
   const ControllerOptions options_;

@@ -30,12 +30,6 @@ absl::StatusOr<NodeSelection> select_nodes(const Topology& topology, std::string
   return selection;
 }
 
-std::string format_copies(const Topology& topology, ShardId shard) {
-  std::vector<std::string_view> names;
-  for (const NodeId node : topology.shards[shard].replicas) names.push_back(topology.nodes[node].name);
-  return fmt::to_string(fmt::join(names, ", "));
-}
-
 absl::StatusOr<NodeId> choose_target(const Topology& topology, ShardId shard, NodeSelection selection) {
   const Topology::Node& first = topology.nodes[selection.nodes.front()];
   const std::string& site_name = topology.sites[first.site].name;
@@ -65,7 +59,7 @@ absl::StatusOr<ReplicaNodes> replace_copy(const Topology& topology, const Replic
   if (present_copy != kNoNode && (old_copy == kNoNode || old_copy == present_copy)) return shard.replicas;
   if (old_copy == kNoNode) {
     return make_refusal("{} has no copy of shard {}; its copies are on {}", move.source, id,
-                        format_copies(topology, id));
+                        format_desired_copies(topology, id));
   }
   const absl::StatusOr<NodeId> new_copy = choose_target(topology, id, target);
   if (!new_copy.ok()) return new_copy.status();
@@ -158,6 +152,12 @@ std::vector<SiteId> list_preferred_sites(const Topology& topology, ShardId shard
   if (!sites.empty()) return sites;
   for (const NodeId node : topology.shards[shard].replicas) sites.push_back(topology.nodes[node].site);
   return sites;
+}
+
+std::string format_desired_copies(const Topology& topology, ShardId shard) {
+  std::vector<std::string_view> names;
+  for (const NodeId node : topology.shards[shard].replicas) names.push_back(topology.nodes[node].name);
+  return fmt::to_string(fmt::join(names, ", "));
 }
 
 }  // namespace tideline

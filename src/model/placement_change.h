@@ -34,4 +34,7 @@ bool may_receive_copy(const Topology& topology, ShardId shard, NodeId node);
 // Returns the site of each of the shard's copies as `init` or an operator chose it, the leader's first.
 std::vector<SiteId> list_preferred_sites(const Topology& topology, ShardId shard);
 
+// Returns the names of their nodes, separated by commas.
+std::string format_desired_copies(const Topology& topology, ShardId shard);
+
 }  // namespace tideline

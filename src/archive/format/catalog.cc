@@ -26,7 +26,7 @@ std::vector<ClockInterval> intersect_intervals(const std::vector<ClockInterval>&
 }
 
 // Returns a predicate that says why `shard` cannot restore `clock`.
-std::string describe_obstacle(const ShardCatalog& shard, uint64_t clock) {
+std::string describe_missing_objects(const ShardCatalog& shard, uint64_t clock) {
   const auto later_base = std::ranges::lower_bound(shard.bases, clock, {}, &BaseName::clock);
   if (later_base == shard.bases.begin())
     return shard.bases.empty() ? "has no base" : "has no base before that instant";
@@ -138,7 +138,7 @@ std::vector<RestoreSource> Catalog::select_bases(uint64_t clock) const {
     const std::optional<BaseName> base = find_base(shard, clock, clock);
     if (!base) {
       throw_error("the archive cannot restore {}: shard {} {}; {}", format_clock(clock), shard,
-                  describe_obstacle(shards[shard], clock),
+                  describe_missing_objects(shards[shard], clock),
                   suggest_instant(list_restorable_intervals(), clock));
     }
     sources.push_back({shard, *base});

@@ -9,19 +9,16 @@ namespace {
 ReplicaLoad describe_replica(const ReplicaStatus& status) {
   const PlacementStatus& placement = status.placement;
   const bool is_catching_up = status.is_recovering || status.is_unverified || status.is_receiving_snapshot;
-  ReplicaLoad load{.shard = status.shard,
-                   .term = status.term,
-                   .is_leader = status.role == Role::kLeader,
-                   .is_complete = !status.is_learner && !is_catching_up,
-                   .applied_index = status.applied_index,
-                   .is_membership_final = placement.is_durable,
-                   .placement_version = placement.version,
-                   .copies = placement.copies,
-                   .voters = placement.voters,
-                   .sent_bytes = placement.snapshot_sent_bytes};
-  std::ranges::sort(load.voters);
-  load.voters.erase(std::unique(load.voters.begin(), load.voters.end()), load.voters.end());
-  return load;
+  return {.shard = status.shard,
+          .term = status.term,
+          .is_leader = status.role == Role::kLeader,
+          .is_complete = !status.is_learner && !is_catching_up,
+          .applied_index = status.applied_index,
+          .is_membership_final = placement.is_durable,
+          .placement_version = placement.version,
+          .copies = placement.copies,
+          .voters = placement.voters,
+          .sent_bytes = placement.snapshot_sent_bytes};
 }
 
 std::vector<uint32_t> list_round_trips(const Topology& topology, const std::vector<LinkState>& links) {
