@@ -41,7 +41,6 @@ struct BackupFlags {
 ConnectionTarget resolve_cluster(const ConnectionFlags& flags) {
   if (!flags.has_target()) throw std::runtime_error("no cluster is given; pass --dir or --config");
   ConnectionTarget target = flags.resolve_target();
-  target.config->tls_directory = target.tls_directory;
   // Debian builds Abseil with a deadlock detector, which records a stack trace for the locks that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   return target;

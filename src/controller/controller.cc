@@ -22,7 +22,7 @@ bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
 bool is_node_unused(const Topology& topology, const ClusterLoad& load, NodeId node, uint64_t drain_version) {
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     const ReplicaLoad* leader = load.shards[shard].leader_load;
-    if (topology.shards[shard].may_hold_copy(node) || leader == nullptr || !leader->is_membership_final ||
+    if (topology.shards[shard].may_hold_copy(node) || leader == nullptr || !leader->is_membership_durable ||
         contains_node(leader->copies, node) || contains_node(leader->voters, node))
       return false;
   }
@@ -124,7 +124,7 @@ ClusterLoad Controller::merge_reports(const Topology& topology, Time now) const 
 void Controller::finish_move(ShardId shard, const ClusterLoad& load, ControllerStep& step) const {
   Topology::Shard& placement = step.topology.shards[shard];
   const ReplicaLoad& leader = *load.shards[shard].leader_load;
-  if (!leader.is_membership_final || leader.placement_version < placement.placement_version ||
+  if (!leader.is_membership_durable || leader.placement_version < placement.placement_version ||
       !std::ranges::is_permutation(leader.copies, placement.replicas))
     return;
   placement.outgoing_nodes.clear();

@@ -22,8 +22,8 @@ struct ReplicaLoad {
   EpochIndex applied_index = 0;
 
   // The other fields are a leader's, and describe its latest membership.
-  // It is durable and not joint.
-  bool is_membership_final = false;
+  // It may be joint.
+  bool is_membership_durable = false;
   // See Topology::Shard::placement_version.
   uint64_t placement_version = 0;
   // A fourth copy is not a voter: it catches up, or is about to be released.
@@ -40,7 +40,7 @@ struct ReplicaLoad {
   }
 
   TIDELINE_FIELDS(shard, term, is_leader, is_complete, log_rate, stored_bytes, applied_index,
-                  is_membership_final, placement_version, copies, voters, sent_bytes)
+                  is_membership_durable, placement_version, copies, voters, sent_bytes)
 };
 
 struct LoadReport {

@@ -114,7 +114,7 @@ LoadReport ModelCluster::make_report(NodeId node) {
                                .is_complete = !catching_up_nodes.contains(node),
                                .log_rate = log_rates[id],
                                .stored_bytes = stored_bytes[id],
-                               .is_membership_final = true,
+                               .is_membership_durable = true,
                                .placement_version = shard.placement_version,
                                .copies = shard.copies,
                                .voters = voters,

@@ -14,7 +14,7 @@ ReplicaLoad describe_replica(const ReplicaStatus& status) {
           .is_leader = status.role == Role::kLeader,
           .is_complete = !status.is_learner && !is_catching_up,
           .applied_index = status.applied_index,
-          .is_membership_final = placement.is_durable,
+          .is_membership_durable = placement.is_durable,
           .placement_version = placement.version,
           .copies = placement.copies,
           .voters = placement.voters,
