@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "admin/admin_credentials.h"
+#include "admin/admin_rpc.h"
 #include "admin/move_status.h"
 #include "admin/resend_timer.h"
 #include "admin/topology_client.h"
@@ -113,8 +114,13 @@ AdminClient::AdminClient(const std::vector<std::string>& endpoints,
   for (const std::string& endpoint : endpoints) nodes_.push_back({endpoint, "", endpoint});
 }
 
-std::unique_ptr<v1::Admin::Stub> AdminClient::connect_to_node(const std::string& address) const {
-  return v1::Admin::NewStub(create_admin_channel(address, credentials_));
+template <typename Stub, typename Request, typename Response>
+grpc::Status AdminClient::call_node(const NodeReport& node,
+                                    grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                                 Response*),
+                                    const Request& request, Response& response) const {
+  return call_method(create_admin_channel(node.address, credentials_), method, request, response,
+                     kRequestTimeout);
 }
 
 NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) const {
@@ -185,13 +191,8 @@ NodeReport AdminClient::find_node_report(const ClusterStatus& status, const std:
   if (known_node != status.nodes.end()) return *known_node;
   for (const NodeReport& node : status.nodes) {
     if (!node.status) continue;
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
     v1::ClusterDescription description;
-    if (!v1::Tideline::NewStub(create_admin_channel(node.address, credentials_))
-             ->Describe(&context, {}, &description)
-             .ok())
-      continue;
+    if (!call_node(node, &v1::Tideline::Stub::Describe, {}, description).ok()) continue;
     const auto entry = std::ranges::find(description.nodes(), node_name, &v1::ClusterDescription::Node::name);
     if (entry == description.nodes().end()) continue;
     NodeReport report =
@@ -215,11 +216,8 @@ bool AdminClient::send_request(const ClusterStatus& status, const Request& reque
   }
   // The callers repeat the request until their timeout, and then report why the nodes do not serve.
   if (target == nullptr) return false;
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
   Response response;
-  const grpc::Status result = (connect_to_node(target->address).get()->*method)(&context, request, &response);
-  check_not_refused(result, *target);
+  check_not_refused(call_node(*target, method, request, response), *target);
   return true;
 }
 
@@ -295,10 +293,7 @@ void AdminClient::fetch_moves(ClusterStatus& status) const {
   if (status.shards.empty()) return;
   const auto leader = std::ranges::find(status.nodes, status.shards[0].leader, &NodeReport::name);
   if (leader == status.nodes.end()) return;
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
-  const auto stub = v1::TopologyAdmin::NewStub(create_admin_channel(leader->address, credentials_));
-  if (!stub->GetMoves(&context, {}, &status.moves).ok()) status.moves.Clear();
+  if (!call_node(*leader, &v1::TopologyAdmin::Stub::GetMoves, {}, status.moves).ok()) status.moves.Clear();
 }
 
 ClusterStatus AdminClient::wait_until_settled(Duration timeout, const std::function<void()>& on_poll) const {
@@ -354,10 +349,8 @@ void AdminClient::flush_write_buffers(Duration timeout) const {
         causes.push_back(fmt::format("node {}: {}", node.name, node.error));
         continue;
       }
-      grpc::ClientContext context;
-      context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
       v1::RequestFlushResponse response;
-      const grpc::Status result = connect_to_node(node.address)->RequestFlush(&context, {}, &response);
+      const grpc::Status result = call_node(node, &v1::Admin::Stub::RequestFlush, {}, response);
       check_not_refused(result, node);
       if (!result.ok()) {
         causes.push_back(fmt::format("node {}: {}", node.name, result.error_message()));

@@ -72,7 +72,10 @@ class AdminClient {
   void flush_write_buffers(Duration timeout) const;
 
  private:
-  std::unique_ptr<v1::Admin::Stub> connect_to_node(const std::string& address) const;
+  template <typename Stub, typename Request, typename Response>
+  grpc::Status call_node(const NodeReport& node,
+                         grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                         const Request& request, Response& response) const;
   NodeReport fetch_node_report(NodeReport node, Duration timeout) const;
   void fetch_node_reports(const std::vector<NodeReport>& nodes, Duration timeout,
                           std::vector<NodeReport>& reports) const;

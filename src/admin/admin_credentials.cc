@@ -42,17 +42,4 @@ std::shared_ptr<grpc::ChannelCredentials> make_node_credentials(const std::files
   return load_credentials(get_tls_files(tls_directory, {CertificateRole::kNode, node_name}));
 }
 
-bool is_refusal(const grpc::Status& status) {
-  return !status.ok() && status.error_code() != grpc::UNAVAILABLE &&
-         status.error_code() != grpc::DEADLINE_EXCEEDED && status.error_code() != grpc::CANCELLED;
-}
-
-std::shared_ptr<grpc::Channel> create_admin_channel(
-    const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
-  grpc::ChannelArguments arguments;
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  return grpc::CreateCustomChannel(address, credentials, arguments);
-}
-
 }  // namespace tideline

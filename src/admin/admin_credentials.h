@@ -20,12 +20,4 @@ std::shared_ptr<grpc::ChannelCredentials> make_admin_credentials(const std::file
 std::shared_ptr<grpc::ChannelCredentials> make_node_credentials(const std::filesystem::path& tls_directory,
                                                                 const std::string& node_name);
 
-// True if `status` is a failure that a repeated request would meet again. A node that stops cancels its
-// calls.
-bool is_refusal(const grpc::Status& status);
-
-// A new channel for each call avoids gRPC's reconnection backoff, which would hide a restarted node.
-std::shared_ptr<grpc::Channel> create_admin_channel(
-    const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials);
-
 }  // namespace tideline

@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "admin/admin_credentials.h"
+#include "admin/admin_rpc.h"
 #include "tideline/v1/diagnostics.grpc.pb.h"
 
 namespace tideline {

@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "admin/admin_credentials.h"
+#include "admin/admin_rpc.h"
+#include "base/clock.h"
 #include "config/units.h"
 #include "rpc/channel_target.h"
 #include "tideline/v1/retention.grpc.pb.h"
@@ -30,12 +32,10 @@ std::shared_ptr<grpc::Channel> create_channel(const std::string& address,
 
 // Throws if a repeated call would fail too.
 template <typename Stub, typename Request, typename Response>
-grpc::Status call_method(const std::string& node_name, const std::shared_ptr<grpc::Channel>& channel,
-                         grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                         const Request& request, Response& response) {
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-  grpc::Status status = (Stub(channel).*method)(&context, request, &response);
+grpc::Status call_node(const std::string& node_name, const std::shared_ptr<grpc::Channel>& channel,
+                       grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                       const Request& request, Response& response) {
+  grpc::Status status = call_method(channel, method, request, response, kCallTimeout);
   if (!is_refusal(status)) return status;
   throw std::runtime_error(fmt::format(
       "{} refused the request: {}", node_name,
@@ -83,8 +83,7 @@ RetentionClient::RetentionClient(const std::vector<std::string>& endpoints,
   for (const std::string& endpoint : endpoints) {
     const std::shared_ptr<grpc::Channel> channel = create_channel(endpoint, credentials);
     v1::ClusterDescription description;
-    status =
-        call_method(endpoint, channel, &v1::Tideline::Stub::Describe, v1::DescribeRequest(), description);
+    status = call_node(endpoint, channel, &v1::Tideline::Stub::Describe, v1::DescribeRequest(), description);
     if (!status.ok()) continue;
     cluster_id_ = description.cluster_id();
     for (const v1::ClusterDescription::Node& node : description.nodes()) {
@@ -105,8 +104,8 @@ std::optional<ClusterRetention> RetentionClient::query_nodes(std::string& cause)
   calls.reserve(nodes_.size());
   for (size_t index = 0; index < nodes_.size(); ++index) {
     calls.push_back(std::async(std::launch::async, [&, index] {
-      return call_method(nodes_[index].name, nodes_[index].channel, &v1::Retention::Stub::GetRetention,
-                         request, responses[index]);
+      return call_node(nodes_[index].name, nodes_[index].channel, &v1::Retention::Stub::GetRetention, request,
+                       responses[index]);
     }));
   }
   ClusterRetention cluster{.purged_scope = {UINT64_MAX, UINT64_MAX}};
@@ -158,7 +157,7 @@ void RetentionClient::send_settings(const RetentionSettings& settings) const {
   request.set_settings(encode(settings));
   for (const Node& node : nodes_) {
     v1::UpdateRetentionResponse response;
-    if (call_method(node.name, node.channel, &v1::Retention::Stub::UpdateRetention, request, response).ok())
+    if (call_node(node.name, node.channel, &v1::Retention::Stub::UpdateRetention, request, response).ok())
       return;
   }
 }
@@ -181,7 +180,7 @@ void RetentionClient::set_policy(const ClusterRetention& current, RetentionPolic
                                  Duration timeout) const {
   check_policy_change(current, policy);
   policy.version = current.settings.policy.version + 1;
-  policy.start_clock = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  policy.start_clock = read_wall_clock().count();
   update_settings({.policy = policy}, timeout);
   if (fetch_retention(timeout).settings.policy != policy)
     throw std::runtime_error("another command has replaced the policy at the same time");

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "admin/admin_credentials.h"
+#include "admin/admin_rpc.h"
 #include "base/clock.h"
 #include "config/active_config.h"
 #include "config/stored_config.h"
@@ -32,12 +33,11 @@ constexpr Duration kStopTimeout = std::chrono::seconds(20);
 
 absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc::Channel>& channel,
                                                      uint64_t min_version, Duration timeout) {
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + timeout);
   v1::GetTopologyRequest request;
   request.set_min_version(min_version);
   v1::TopologyResponse response;
-  const grpc::Status status = v1::TopologyAdmin::NewStub(channel)->GetTopology(&context, request, &response);
+  const grpc::Status status =
+      call_method(channel, &v1::TopologyAdmin::Stub::GetTopology, request, response, timeout);
   if (!status.ok()) return absl::UnavailableError(status.error_message());
   return TopologyReport{response.cluster_id(), response.version(), decode_topology(response.topology()),
                         static_cast<ClusterVersion>(response.newest_cluster_version())};
@@ -260,13 +260,10 @@ Topology TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time
     if (!reports.empty()) {
       const std::string& address =
           std::next(reports.begin(), static_cast<int>(attempt % reports.size()))->first;
-      grpc::ClientContext context;
-      context.set_deadline(
-          std::chrono::system_clock::now() +
-          std::clamp<Duration>(deadline - read_monotonic_clock(), kReadTimeout, kChangeTimeout));
       v1::TopologyResponse response;
-      const grpc::Status status = v1::TopologyAdmin::NewStub(create_admin_channel(address, credentials_))
-                                      ->ChangeTopology(&context, request, &response);
+      const grpc::Status status = call_method(
+          create_admin_channel(address, credentials_), &v1::TopologyAdmin::Stub::ChangeTopology, request,
+          response, std::clamp<Duration>(deadline - read_monotonic_clock(), kReadTimeout, kChangeTimeout));
       if (status.ok()) {
         if (std::optional<Topology> changed = decode_topology(response.topology()))
           topology_ = std::move(changed);

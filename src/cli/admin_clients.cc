@@ -10,6 +10,12 @@ AdminClient make_admin_client(const ConnectionFlags& flags) {
   return AdminClient(*target.config, target.identity);
 }
 
+RetentionClient make_retention_client(const ConnectionFlags& flags) {
+  const ConnectionTarget target = flags.resolve_target();
+  if (!target.config) return {target.endpoints, target.tls_directory, target.identity};
+  return RetentionClient(*target.config, target.identity);
+}
+
 TopologyClient make_topology_client(const ConnectionTarget& target) {
   auto credentials = make_admin_credentials(target.tls_directory, target.identity);
   if (target.config) return {*target.config, std::move(credentials)};

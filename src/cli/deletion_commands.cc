@@ -2,9 +2,9 @@
 #include <fmt/core.h>
 
 #include "archive/clock_text.h"
+#include "cli/admin_clients.h"
 #include "cli/commands.h"
 #include "cli/data_command.h"
-#include "cli/retention_target.h"
 #include "cli/shell_quoting.h"
 #include "cli/standard_streams.h"
 #include "model/limits.h"

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "archive/clock_text.h"
+#include "cli/admin_clients.h"
 #include "cli/commands.h"
-#include "cli/retention_target.h"
 #include "cli/shell_quoting.h"
 #include "cli/standard_streams.h"
 #include "cli/unit_flags.h"
