@@ -8,6 +8,7 @@
 
 #include "admin/admin_credentials.h"
 #include "admin/admin_rpc.h"
+#include "admin/topology_client.h"
 #include "base/clock.h"
 #include "config/units.h"
 #include "rpc/channel_target.h"
@@ -69,19 +70,25 @@ bool covers_settings(RetentionSettings logged, const RetentionSettings& settings
 
 }  // namespace
 
+struct RetentionClient::NodeAnswer {
+  std::string node_name;
+  grpc::Status status;
+  v1::NodeRetention retention;
+  std::optional<Topology> topology;
+};
+
 RetentionClient::RetentionClient(const ClusterConfig& config, const std::string& identity)
-    : cluster_id_(config.cluster_id) {
-  const auto credentials = make_admin_credentials(config.tls_directory, identity);
+    : cluster_id_(config.cluster_id), credentials_(make_admin_credentials(config.tls_directory, identity)) {
   for (const NodeConfig& node : config.nodes)
-    nodes_.push_back({node.name, create_channel(node.client.advertised.to_string(), credentials)});
+    nodes_.push_back({node.name, create_channel(node.client.advertised.to_string(), credentials_)});
 }
 
 RetentionClient::RetentionClient(const std::vector<std::string>& endpoints,
-                                 const std::filesystem::path& tls_directory, const std::string& identity) {
-  const auto credentials = make_admin_credentials(tls_directory, identity);
+                                 const std::filesystem::path& tls_directory, const std::string& identity)
+    : credentials_(make_admin_credentials(tls_directory, identity)) {
   grpc::Status status;
   for (const std::string& endpoint : endpoints) {
-    const std::shared_ptr<grpc::Channel> channel = create_channel(endpoint, credentials);
+    const std::shared_ptr<grpc::Channel> channel = create_channel(endpoint, credentials_);
     v1::ClusterDescription description;
     status = call_node(endpoint, channel, &v1::Tideline::Stub::Describe, v1::DescribeRequest(), description);
     if (!status.ok()) continue;
@@ -89,42 +96,82 @@ RetentionClient::RetentionClient(const std::vector<std::string>& endpoints,
     for (const v1::ClusterDescription::Node& node : description.nodes()) {
       const bool has_answered = node.name() == description.node_name();
       nodes_.push_back(
-          {node.name(), has_answered ? channel : create_channel(node.client_address(), credentials)});
+          {node.name(), has_answered ? channel : create_channel(node.client_address(), credentials_)});
     }
     return;
   }
   throw std::runtime_error(fmt::format("no endpoint answers: {}", status.error_message()));
 }
 
-std::optional<ClusterRetention> RetentionClient::query_nodes(std::string& cause) const {
+bool RetentionClient::adopt_topology(const Topology& topology) const {
+  if (topology.version < min_topology_version_) return false;
+  min_topology_version_ = topology.version + 1;
+  for (const Topology::Node& node : topology.nodes) {
+    if (node.is_active() && std::ranges::count(nodes_, node.name, &Node::name) == 0)
+      nodes_.push_back({node.name, create_channel(node.client_address, credentials_), /*is_active=*/false});
+  }
+  bool has_changed = false;
+  for (Node& node : nodes_) {
+    const NodeId id = topology.find_node(node.name);
+    const bool is_active = id != kNoNode && topology.nodes[id].is_active();
+    has_changed |= std::exchange(node.is_active, is_active) != is_active;
+  }
+  return has_changed;
+}
+
+std::vector<RetentionClient::NodeAnswer> RetentionClient::fetch_answers() const {
   v1::GetRetentionRequest request;
   request.set_cluster_id(cluster_id_);
-  std::vector<v1::NodeRetention> responses(nodes_.size());
-  std::vector<std::future<grpc::Status>> calls;
-  calls.reserve(nodes_.size());
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    calls.push_back(std::async(std::launch::async, [&, index] {
-      return call_node(nodes_[index].name, nodes_[index].channel, &v1::Retention::Stub::GetRetention, request,
-                       responses[index]);
-    }));
+  const auto fetch_answer = [&](const Node& node) {
+    NodeAnswer answer{node.name};
+    answer.status =
+        call_node(node.name, node.channel, &v1::Retention::Stub::GetRetention, request, answer.retention);
+    if (!answer.status.ok()) return answer;
+    absl::StatusOr<TopologyReport> report =
+        fetch_topology_report(node.channel, min_topology_version_, kCallTimeout);
+    if (report.ok()) answer.topology = std::move(report->topology);
+    return answer;
+  };
+  while (true) {
+    std::vector<std::future<NodeAnswer>> calls;
+    for (const Node& node : nodes_) {
+      if (node.is_active) calls.push_back(std::async(std::launch::async, fetch_answer, node));
+    }
+    std::vector<NodeAnswer> answers(calls.size());
+    std::ranges::transform(calls, answers.begin(), &std::future<NodeAnswer>::get);
+    bool have_nodes_changed = false;
+    for (const NodeAnswer& answer : answers)
+      have_nodes_changed |= answer.topology && adopt_topology(*answer.topology);
+    if (!have_nodes_changed) return answers;
   }
+}
+
+std::optional<ClusterRetention> RetentionClient::query_nodes(std::string& cause) const {
   ClusterRetention cluster{.purged_scope = {UINT64_MAX, UINT64_MAX}};
   std::vector<bool> has_leader;
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    if (const grpc::Status status = calls[index].get(); !status.ok()) {
-      cluster.node_errors.push_back(
-          fmt::format("{} does not answer: {}", nodes_[index].name, status.error_message()));
+  for (const auto& [node_name, status, retention, topology] : fetch_answers()) {
+    if (!status.ok()) {
+      cluster.node_errors.push_back(fmt::format("{} does not answer: {}", node_name, status.error_message()));
       continue;
     }
-    cluster.shards.resize(std::max<size_t>(cluster.shards.size(), responses[index].shard_count()));
+    // The purge of any replica also removes those epochs.
+    if (retention.replicas().empty() && retention.has_deleted_epochs())
+      cluster.unverified_data = fmt::format("{} still has the log of its former replicas", node_name);
+    cluster.shards.resize(std::max<size_t>(cluster.shards.size(), retention.shard_count()));
     has_leader.resize(cluster.shards.size());
-    for (const v1::NodeRetention::Replica& replica : responses[index].replicas()) {
-      add_replica(nodes_[index].name, replica, cluster);
+    for (const v1::NodeRetention::Replica& replica : retention.replicas()) {
+      add_replica(node_name, replica, cluster);
       if (replica.has_leader_clock()) has_leader[replica.shard()] = true;
     }
   }
-  const auto is_incomplete = [](const auto& replicas) { return replicas.size() < kReplicaCount; };
-  if (std::ranges::any_of(cluster.shards, is_incomplete)) cluster.purged_scope = {};
+  for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (cluster.shards[shard].size() < kReplicaCount)
+      cluster.unverified_data = fmt::format("a replica of shard {} is missing", shard);
+  }
+  // A node keeps its files while it is down, even if other nodes have replaced its copies.
+  if (!cluster.node_errors.empty())
+    cluster.unverified_data = fmt::to_string(fmt::join(cluster.node_errors, "; "));
+  if (!cluster.unverified_data.empty()) cluster.purged_scope = {};
   const auto leaderless = std::find(has_leader.begin(), has_leader.end(), false);
   if (!has_leader.empty() && leaderless == has_leader.end()) return cluster;
   cause = has_leader.empty() ? cluster.node_errors.front()
@@ -157,7 +204,8 @@ void RetentionClient::send_settings(const RetentionSettings& settings) const {
   request.set_settings(encode(settings));
   for (const Node& node : nodes_) {
     v1::UpdateRetentionResponse response;
-    if (call_node(node.name, node.channel, &v1::Retention::Stub::UpdateRetention, request, response).ok())
+    if (node.is_active &&
+        call_node(node.name, node.channel, &v1::Retention::Stub::UpdateRetention, request, response).ok())
       return;
   }
 }
@@ -188,11 +236,8 @@ void RetentionClient::set_policy(const ClusterRetention& current, RetentionPolic
 
 void RetentionClient::wait_until_purged(const PurgeScope& scope, Duration timeout) const {
   poll_nodes(timeout, kPurgePollInterval, [&](const ClusterRetention& cluster) -> std::string {
+    if (!cluster.unverified_data.empty()) return cluster.unverified_data + "; the purge continues";
     for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
-      if (cluster.shards[shard].size() < kReplicaCount) {
-        return fmt::format("a replica of shard {} is missing ({}); the purge continues", shard,
-                           fmt::join(cluster.node_errors, "; "));
-      }
       for (const ReplicaRetention& replica : cluster.shards[shard]) {
         if (replica.purged_scope.write_clock < scope.write_clock ||
             replica.purged_scope.result_clock < scope.result_clock)

@@ -1,9 +1,10 @@
 // Reads and changes the retention of a running cluster, and requests its purges.
 //
-// Methods throw std::runtime_error with the cause.
+// Methods throw std::runtime_error with the cause. One thread at a time may call them.
 #pragma once
 
 #include <grpcpp/channel.h>
+#include <grpcpp/security/credentials.h>
 
 #include <filesystem>
 #include <functional>
@@ -27,8 +28,10 @@ struct ClusterRetention {
   RetentionSettings settings;
   // The highest among all replicas.
   Horizons horizons;
-  // What every replica has purged. It is the default unless all have answered.
+  // What every replica has purged. It is the default unless unverified_data is empty.
   PurgeScope purged_scope;
+  // Describes data that is in none of `shards`, and so may have values that these have purged.
+  std::string unverified_data;
   // No confirmed write has a higher clock.
   uint64_t clock = 0;
   // The time since a leader last got a write without a request time.
@@ -41,7 +44,8 @@ struct ClusterRetention {
 
 class RetentionClient {
  public:
-  // The arguments are those of AdminClient. It asks `endpoints` for the other nodes.
+  // The arguments are those of AdminClient. It asks `endpoints` for the other nodes, and then follows the
+  // stored topology.
   explicit RetentionClient(const ClusterConfig& config, const std::string& identity = "");
   RetentionClient(const std::vector<std::string>& endpoints, const std::filesystem::path& tls_directory,
                   const std::string& identity = "");
@@ -52,24 +56,33 @@ class RetentionClient {
   void set_policy(const ClusterRetention& current, RetentionPolicy policy, Duration timeout) const;
   // Returns once each shard has logged at least `settings`.
   void update_settings(const RetentionSettings& settings, Duration timeout) const;
-  // Returns once every replica has purged at least `scope`, in both of its clocks.
+  // Returns once every active node has purged at least `scope`, in both of its clocks.
   void wait_until_purged(const PurgeScope& scope, Duration timeout) const;
 
  private:
   struct Node {
     std::string name;
     std::shared_ptr<grpc::Channel> channel;
+    bool is_active = true;
   };
+  struct NodeAnswer;
   // Returns why the caller must wait, or an empty string.
   using WaitCause = std::function<std::string(const ClusterRetention&)>;
 
+  // Returns true if the active nodes have changed.
+  bool adopt_topology(const Topology& topology) const;
+  // Returns an answer for each active node of the latest topology that any of them has.
+  std::vector<NodeAnswer> fetch_answers() const;
   // Returns none unless a leader of each shard has answered, and then sets `cause`.
   std::optional<ClusterRetention> query_nodes(std::string& cause) const;
   ClusterRetention poll_nodes(Duration timeout, Duration interval, const WaitCause& find_cause) const;
   void send_settings(const RetentionSettings& settings) const;
 
   std::string cluster_id_;
-  std::vector<Node> nodes_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  mutable std::vector<Node> nodes_;
+  // No earlier topology changes nodes_.
+  mutable uint64_t min_topology_version_ = 0;
 };
 
 // Throws if `policy` is invalid, or would make the cluster refuse writes that it now gets.

@@ -96,6 +96,7 @@ class DiskNodeStorage final : public NodeStorage {
     replicas_.finish_fork(child, std::move(on_ready));
   }
   std::vector<ShardId> list_shards() const override { return directory_.get_shards(); }
+  bool has_deleted_epochs() const override { return log_->has_deleted_epochs(stores_.list_shards()); }
 
   std::map<ShardId, uint64_t> get_store_sizes() const override {
     std::map<ShardId, uint64_t> store_sizes;

@@ -139,6 +139,8 @@ class NodeStorage {
   virtual void finish_fork(ShardId child, std::function<void(StoredReplica)> on_ready) = 0;
   // Returns those of which the node has a replica now, in ascending order.
   virtual std::vector<ShardId> list_shards() const = 0;
+  // True if the log still has epochs of a deleted replica.
+  virtual bool has_deleted_epochs() const = 0;
   // Returns the size of the tables of each open store.
   virtual std::map<ShardId, uint64_t> get_store_sizes() const = 0;
 

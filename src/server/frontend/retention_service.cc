@@ -84,6 +84,7 @@ class RetentionService final : public v1::Retention::Service {
     } catch (const std::future_error&) {
       return {grpc::StatusCode::UNAVAILABLE, "the node has stopped"};
     }
+    response->set_has_deleted_epochs(runtime_.get_storage().has_deleted_epochs());
     return grpc::Status::OK;
   }
 
