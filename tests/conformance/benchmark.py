@@ -1,4 +1,4 @@
-"""Measures the wallet example of each library in clients/ on a temporary five-site cluster.
+"""Measures the wallet example of each installed library on a temporary five-site cluster.
 
 Run it in the root of the repository, after `make`:
   PYTHONPATH=python:tests/client_cluster /usr/bin/python3 tests/conformance/benchmark.py
@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from driver import wait_until
-from installation import INSTALLATIONS, PACKAGED_LIBRARIES
+from installation import INSTALLATIONS
 from local_cluster import run_cluster
 from wallet import WalletRun
 
@@ -51,8 +51,10 @@ def measure_recovery(wallet, cluster, fault, duration):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--libraries", nargs="+", choices=PACKAGED_LIBRARIES, default=PACKAGED_LIBRARIES)
-    parser.add_argument("--rates", nargs="*", type=int, default=[1000, 20_000], help="offered payments/s")
+    parser.add_argument("--libraries", nargs="+", choices=INSTALLATIONS, default=list(INSTALLATIONS))
+    parser.add_argument(
+        "--rates", nargs="*", type=int, default=[1000, 20_000, 1_000_000], help="offered payments/s"
+    )
     parser.add_argument("--faults", nargs="*", default=["kill", "pause", "isolate"])
     parser.add_argument("--duration", type=float, default=6, help="seconds of each measurement")
     parser.add_argument("--repeats", type=int, default=3)

@@ -10,6 +10,7 @@ from documentation import BLOCKS
 from local_cluster import BUILD_DIRECTORY, SOURCE_DIRECTORY
 
 DRIVER_DIRECTORY = Path(__file__).parent / "drivers"
+WALLET_DIRECTORY = SOURCE_DIRECTORY / "examples/wallet_traffic"
 
 
 class Installation:
@@ -31,16 +32,32 @@ class Installation:
 
 
 class CppInstallation(Installation):
-    """tests/client_cluster installs the packages of C++ and Python."""
+    """The drivers of C++ and Python use the checkout. Only their wallets use an installed package."""
 
     def build_driver(self):
         return [BUILD_DIRECTORY / "test_programs/conformance_driver"]
+
+    def build_wallet(self):
+        shutil.copytree(WALLET_DIRECTORY, self.directory / "wallet")
+        prefix = self.directory / "prefix"
+        self.run_program("cmake", "--install", BUILD_DIRECTORY / "src/client", "--prefix", prefix)
+        options = ["-G", "Ninja", "-DCMAKE_BUILD_TYPE=Release", f"-DCMAKE_PREFIX_PATH={prefix}"]
+        self.run_program("cmake", "-S", "wallet", "-B", "build", *options)
+        self.run_program("cmake", "--build", "build")
+        return [self.directory / "build/wallet-traffic"]
 
 
 class PythonInstallation(Installation):
     def build_driver(self):
         self.environment["PYTHONPATH"] = str(SOURCE_DIRECTORY / "python")
         return [sys.executable, "-B", DRIVER_DIRECTORY / "driver.py"]
+
+    def build_wallet(self):
+        # pip writes build files beside the sources, so it gets a copy.
+        shutil.copytree(SOURCE_DIRECTORY / "python", self.directory / "python")
+        self.environment |= {"PYTHONPATH": "", "VENV": str(self.directory / "venv")}
+        self.run_program("sh", "-ec", BLOCKS["install-python"])
+        return [self.directory / "venv/bin/python", shutil.copy(WALLET_DIRECTORY / "main.py", self.directory)]
 
 
 class PackageInstallation(Installation):
