@@ -1,4 +1,4 @@
-"""Measures the wallet example of each installed library on a temporary five-site cluster.
+"""Measures the wallet example of each installed library on temporary five-site clusters.
 
 Run it in the root of the repository, after `make`:
   PYTHONPATH=python:tests/client_cluster /usr/bin/python3 tests/conformance/benchmark.py
@@ -41,7 +41,6 @@ def measure_recovery(wallet, cluster, fault, duration):
     cluster.run_command("cluster", "fault", fault, "virginia")
     time.sleep(duration)
     samples = [sample for sample in wallet.progress if sample[0] >= fault_time]
-    cluster.run_command("cluster", "up")
     recovery_time = fault_time
     for (start, start_count), (end, end_count), (next_end, _) in zip(samples, samples[5:], samples[6:]):
         if end_count - start_count < 0.8 * FAULT_RATE * (end - start):
@@ -59,14 +58,18 @@ def main():
     parser.add_argument("--duration", type=float, default=6, help="seconds of each measurement")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
+    with tempfile.TemporaryDirectory() as directory:
         installations = {name: INSTALLATIONS[name](Path(directory, name)) for name in options.libraries}
         commands = {name: installation.build_wallet() for name, installation in installations.items()}
         cases = [(rate, None) for rate in options.rates] + [(FAULT_RATE, fault) for fault in options.faults]
         for rate, fault in options.repeats * cases:
             for name, command in commands.items():
                 environment, concurrency = installations[name].environment, min(rate // 2 + 1, 20_000)
-                with WalletRun(command, environment, rate, concurrency, cluster.endpoints) as wallet:
+                # A node that has failed in earlier runs would be on probation, and lead no shard.
+                with (
+                    run_cluster(Path(directory)) as cluster,
+                    WalletRun(command, environment, rate, concurrency, cluster.endpoints) as wallet,
+                ):
                     wait_until(wallet.get_confirmed_count)
                     if fault:
                         result = measure_recovery(wallet, cluster, fault, options.duration)
