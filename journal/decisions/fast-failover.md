@@ -62,3 +62,33 @@ These are single runs of 37298e2a on 32 cores, with 40 million accounts and TLS.
 | `node-flap` | 0; 26 elections, so two crashes interrupted the shards | 683 | 104 | 90 |
 
 One run of `node-crash` on 54463bfe gave 659, 39 and 221 ms. All requests were confirmed, and the slowest took 1,507 ms.
+
+## A round trip that half of the shards wasted
+
+Under load, the crash of Frankfurt or Singapore made the slowest request take 1,820 to 1,870 ms. A dump of every request at 40,000 a second showed that the shards which went to the nearer follower answered
+the queries of their participants 340 ms later than the others. That follower has the longer log. It started its stream at its own end, the voter rejected it, and the stream began again a round trip later. The
+leader also counted as lagging for that time, so origins decided instead of it, which cost them a second round trip. The simulator's test had missed this, because its shard was idle and both logs were equal.
+
+Each vote already names the voter's log end, so the stream now starts there. It is only a hint: the follower still tests each append.
+
+| | Before | After |
+|---|---|---|
+| Simulator, five sites: the first confirmation, ms | 648 to 879 | Within the bound of 523 to 668 |
+| `node-crash` of Frankfurt at 40,000/s, one run each on a busy machine: confirming again; slowest request, ms | 748; 1,469 | 639; 1,294 |
+
+The slowest requests are now cross-shard writes whose decider failed just before it would have answered. With 220 ms between the followers, their path is 150 ms before the crash, 440 for the election,
+220 until the cut is final, 110 for the presumed abort, 70 until the origin's record of it is durable, and 230 for the resend. No step of that is idle.
+
+The link timeout of 700 ms is on none of these paths.
+
+## The excess after a failover and during the return
+
+The same dump explains the two other misses of `node-crash`. Neither is load, and neither was changed.
+
+- **After the failover.** The floor of a transaction is the highest of its shards' floors, but the commit protocol visits them in turn. With Virginia down, its clients use Oregon. A transfer between a shard in Tokyo and
+  one that Frankfurt now leads travels around that triangle in 232 ms, against a floor of 215. In the dump, that route was half of all requests with an excess above 18 ms. While the shards return, the triangle of Virginia,
+  Frankfurt and Tokyo takes 247 ms against 160. Only a gateway that sends the pieces to all shards itself would avoid that.
+- **The worst 250 ms after the restart** precede the first handover. The floor counts the node as a follower once it serves, and its replicas need another half second to catch up. Until then, requests still take
+  as long as during the outage, against the lower floor.
+- **A handover** makes origins decide in place of the shard for about 260 ms, at the cost of a second round trip. A merchant's shard has over 1% of the traffic, so that shows in the p99. Attempts that
+  outlast the decider's term would avoid it, and were not built.

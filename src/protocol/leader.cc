@@ -44,6 +44,9 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       splits_(replica, builder_, executor_, term_id_),
       next_seal_(context_.clock.now) {
   synchronize_links();
+  for (const QuorumReply& vote : replica.election.get_peer_votes()) {
+    if (FollowerLink* link = find_link(vote.node)) link->start_after(vote.acknowledged_end);
+  }
   replica.store.set_serving(true);
   // The store may only take durable epochs, so the rest of the log goes into the overlay.
   LogState state = replica.applier.get_state();

@@ -37,6 +37,27 @@ TEST_P(FastFailoverOfSite, ShardConfirmsAgainOneTripAroundItsSitesAfterTheTimeou
 INSTANTIATE_TEST_SUITE_P(EverySite, FastFailoverOfSite,
                          testing::Values(kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore));
 
+class FailoverWithRetainedLog : public FastFailoverOfSite {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.retained_epoch_count = 1000; }
+};
+
+TEST_P(FailoverWithRetainedLog, SuccessorNeedsNoFurtherRoundTripIfTheVoterLacksEpochs) {
+  const Site leader = GetParam();
+  const auto& replicas = cluster_->get_topology().shards[leader].replicas;
+  const auto& round_trips = cluster_->get_spec().round_trips;
+  add_link_fault(
+      {.senders = {leader}, .receivers = {replicas[2]}, .lane = Lane::kReplication, .loss_rate = 1});
+  ASSERT_EQ(execute_request(leader, {make_add(make_key(leader, "last"), 1)}), "committed");
+  get_node(leader).crash_process();
+  EXPECT_LE(measure_outage(leader, replicas[1]),
+            260ms + round_trips[leader][replicas[2]] / 2 + round_trips[replicas[1]][replicas[2]] * 3 / 2);
+  EXPECT_EQ(cluster_->find_leader(leader), replicas[1]);
+}
+
+INSTANTIATE_TEST_SUITE_P(EverySite, FailoverWithRetainedLog,
+                         testing::Values(kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore));
+
 TEST_F(FastFailover, SendsAfterTheSuspicionAreNotLost) {
   get_node(kVirginia).crash_process();
   run_for(150ms);

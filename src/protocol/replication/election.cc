@@ -239,7 +239,8 @@ void Election::handle_vote_reply(NodeId sender, const VoteReply& reply) {
   votes.push_back({.node = sender,
                    .identity = reply.identity,
                    .ignores_bound = reply.ignores_bound,
-                   .is_before_common_end = reply.acknowledged_end < log_.get_common_end()});
+                   .is_before_common_end = reply.acknowledged_end < log_.get_common_end(),
+                   .acknowledged_end = reply.acknowledged_end});
   conclude_pre_vote();
 }
 

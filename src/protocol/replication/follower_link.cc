@@ -33,6 +33,11 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
   status_.accepts_leadership = true;
 }
 
+void FollowerLink::start_after(const LogEnd& log_end) {
+  if (log_end.index > 0 && replica_.log.get_term(log_end.index) == log_end.term)
+    next_index_ = log_end.index + 1;
+}
+
 void FollowerLink::handle_follower_status(const FollowerStatus& status) {
   const bool is_request_changed = status.requests_snapshot != status_.requests_snapshot;
   status_ = status;

@@ -16,6 +16,9 @@ class FollowerLink {
  public:
   FollowerLink(ReplicaState& replica, NodeId node);
 
+  // Starts the stream after `log_end`, which the follower's vote has named, if this log has that epoch. A
+  // follower with a shorter log would otherwise reject the first epochs, which costs a round trip.
+  void start_after(const LogEnd& log_end);
   void handle_follower_status(const FollowerStatus& status);
   void on_log_read(const LogRead& read);
 

@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "ports/log.h"
 #include "protocol/records/membership.h"
 #include "protocol/replication/replica_identity.h"
 
@@ -21,6 +22,8 @@ struct QuorumReply {
   bool ignores_bound = false;
   // The sender's log and bound end before the common end, so it has lost data.
   bool is_before_common_end = false;
+  // That of a vote. It has no part in a quorum.
+  LogEnd acknowledged_end;
 };
 
 // Ordered by strength.
