@@ -51,6 +51,8 @@ enum class RejectReason : uint8_t {
   kValueTooLarge,
   kResultTooLarge,
   kDivisionByZero,
+  // A put, an append or an add names an item that ends like a stamp, under a prefix whose history expires.
+  kReservedItem,
 };
 
 enum class AbortReason : uint8_t { kNone, kRolledBack, kConflict, kOverloaded, kUnavailable };

@@ -28,6 +28,8 @@ struct RowView {
   Value::Kind kind = Value::Kind::kAbsent;
   int64_t integer = 0;
   std::string_view bytes;
+  // The row is known to be stamped history, which a retention may expire.
+  bool is_history = false;
 };
 
 struct ItemSum {

@@ -56,6 +56,9 @@ class Transaction {
   // that a scan has returned.
   Transaction& put_stamped(std::string_view partition, std::string_view item_prefix, std::string_view bytes);
   Transaction& put_stamped_integer(std::string_view partition, std::string_view item_prefix, int64_t integer);
+  // These copy a row with RowView::is_history, which then expires like the original.
+  Transaction& put_history(std::string_view partition, std::string_view item, std::string_view bytes);
+  Transaction& put_history_integer(std::string_view partition, std::string_view item, int64_t integer);
   Transaction& remove(std::string_view partition, std::string_view item);
   Transaction& append(std::string_view partition, std::string_view item, std::string_view bytes);
   Transaction& add(std::string_view partition, std::string_view item, int64_t amount,

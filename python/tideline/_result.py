@@ -28,6 +28,7 @@ class RejectReason(Enum):
     VALUE_TOO_LARGE = proto.VALUE_TOO_LARGE
     RESULT_TOO_LARGE = proto.RESULT_TOO_LARGE
     DIVISION_BY_ZERO = proto.DIVISION_BY_ZERO
+    RESERVED_ITEM = proto.RESERVED_ITEM
 
     @classmethod
     def _missing_(cls, value: object) -> "RejectReason":

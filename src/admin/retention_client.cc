@@ -230,8 +230,11 @@ void RetentionClient::set_policy(const ClusterRetention& current, RetentionPolic
   policy.version = current.settings.policy.version + 1;
   policy.start_clock = read_wall_clock().count();
   update_settings({.policy = policy}, timeout);
-  if (fetch_retention(timeout).settings.policy != policy)
+  const ClusterRetention cluster = fetch_retention(timeout);
+  if (cluster.settings.policy != policy)
     throw std::runtime_error("another command has replaced the policy at the same time");
+  if (const std::string error = find_plain_item_error(cluster, policy); !error.empty())
+    throw std::runtime_error("the policy is set, but " + error);
 }
 
 void RetentionClient::wait_until_purged(const PurgeScope& scope, Duration timeout) const {
@@ -248,8 +251,31 @@ void RetentionClient::wait_until_purged(const PurgeScope& scope, Duration timeou
   });
 }
 
+std::string find_plain_item_error(const ClusterRetention& cluster, const RetentionPolicy& policy) {
+  for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
+    const auto get_clock = [](const ReplicaRetention& replica) { return replica.horizons.clock; };
+    const HistoryScope& scope =
+        std::ranges::max_element(cluster.shards[shard], {}, get_clock)->horizons.history_scope;
+    for (const HistoryPolicy& history : policy.history) {
+      const std::string* plain_prefix = scope.find_conflict(history);
+      if (plain_prefix == nullptr) continue;
+      return fmt::format(
+          "the history {:?} cannot expire on shard {}, where PUT, APPEND or ADD may have written items that "
+          "end "
+          "like a stamp {}. If all items with this history prefix that end with a time in microseconds and 8 "
+          "more bytes may expire, set it with --include-plain-items",
+          history.prefix, shard,
+          plain_prefix->empty() ? "under any prefix, as in data from a release before 0.3.0"
+                                : fmt::format("and start with {:?}", *plain_prefix));
+    }
+  }
+  return {};
+}
+
 void check_policy_change(const ClusterRetention& current, const RetentionPolicy& policy) {
   if (const std::string error = find_policy_error(policy); !error.empty()) throw std::runtime_error(error);
+  if (const std::string error = find_plain_item_error(current, policy); !error.empty())
+    throw std::runtime_error(error);
   Horizons horizons = current.horizons;
   for (const HistoryPolicy& history : policy.history) horizons.get_history_horizon(history.prefix);
   if (horizons.history.size() > kMaxHistoryPrefixCount) {

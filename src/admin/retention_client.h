@@ -85,7 +85,10 @@ class RetentionClient {
   mutable uint64_t min_topology_version_ = 0;
 };
 
-// Throws if `policy` is invalid, or would make the cluster refuse writes that it now gets.
+// Returns an empty string unless the plain items of a shard prevent a history retention of `policy`.
+std::string find_plain_item_error(const ClusterRetention& cluster, const RetentionPolicy& policy);
+// Throws if `policy` is invalid, could expire plain items, or would make the cluster refuse writes that it
+// now gets.
 void check_policy_change(const ClusterRetention& current, const RetentionPolicy& policy);
 
 }  // namespace tideline

@@ -20,6 +20,7 @@ void ExportWriter::write_row(const client::RowView& row) {
   } else {
     writer_.append_bytes_member("bytes", row.bytes);
   }
+  if (row.is_history) writer_.append_text(R"(,"history":true)");
   writer_.finish_line();
   ++row_count_;
 }

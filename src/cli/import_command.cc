@@ -42,6 +42,14 @@ void run_import_command(const DataArguments& data_arguments, const ImportArgumen
   options.report_progress = print_error;
 
   ImportStatus status = run_import(options);
+  if (status.failure && status.failure->reject_reason == client::RejectReason::kReservedItem) {
+    exit_with_message(
+        ExitStatus::kRejected,
+        fmt::format("the import is incomplete: a row that is not marked as history has an item that ends "
+                    "like a stamp, "
+                    "and would expire. If such rows are history, delete {} and pass --history PREFIX",
+                    options.progress_file.string()));
+  }
   if (status.failure) {
     status.failure->message += "; the import is incomplete, repeat the command to resume it";
     exit_with_failure(std::move(*status.failure));
@@ -84,6 +92,11 @@ void add_import_command(CLI::App& app) {
       ->needs(partition_option);
   command.add_option("--add-prefix", input.partition_prefix,
                      "Put this before each partition, such as tokyo/");
+  command
+      .add_option("--history", input.history_prefixes,
+                  "Treat the stamped items with this prefix as history, also without a mark")
+      ->type_name("PREFIX")
+      ->allow_extra_args(false);
   command.add_flag("--overwrite", arguments->options.overwrites, "Replace the values of existing keys");
   command
       .add_option("--progress", arguments->options.progress_file,

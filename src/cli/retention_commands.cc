@@ -23,6 +23,7 @@ struct RetentionFlags {
   std::optional<uint64_t> request_id_duration_us;
   std::optional<uint64_t> result_duration_us;
   std::vector<HistoryPolicy> history;
+  bool includes_plain_items = false;
   bool is_confirmed = false;
   bool prints_json = false;
   bool returns_early = false;
@@ -97,6 +98,8 @@ void print_text(const ClusterRetention& cluster) {
   if (cluster.untimed_write_age)
     fmt::print("last write without a request time: {}s ago\n",
                *cluster.untimed_write_age / std::chrono::seconds(1));
+  if (const std::string error = find_plain_item_error(cluster, cluster.settings.policy); !error.empty())
+    fmt::print("{}\n", error);
   for (const std::string& error : cluster.node_errors) fmt::print("{}\n", error);
 }
 
@@ -113,6 +116,8 @@ void print_json(const ClusterRetention& cluster) {
                            {"last_erasure_us", cluster.settings.erasure_clock},
                            {"erased_until_us", cluster.purged_scope.get_erasure_clock()},
                            {"node_errors", cluster.node_errors}};
+  if (const std::string error = find_plain_item_error(cluster, cluster.settings.policy); !error.empty())
+    output["history_error"] = error;
   if (cluster.untimed_write_age) output["untimed_write_age_us"] = cluster.untimed_write_age->count();
   fmt::print("{}\n", output.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
@@ -127,7 +132,8 @@ RetentionPolicy apply_flags(const RetentionFlags& flags, RetentionPolicy policy)
   policy.result_duration_us = flags.result_duration_us.value_or(policy.result_duration_us);
   for (const HistoryPolicy& history : flags.history) {
     std::erase_if(policy.history, [&](const HistoryPolicy& other) { return other.prefix == history.prefix; });
-    if (history.duration_us != 0) policy.history.push_back(history);
+    if (history.duration_us != 0)
+      policy.history.push_back({history.prefix, history.duration_us, flags.includes_plain_items});
   }
   // A policy has no entry for `forever`, so find_policy_error cannot see this conflict.
   for (const HistoryPolicy& history : flags.history) {
@@ -201,6 +207,9 @@ void add_retention_commands(CLI::App& app) {
                                                     "How long the stamped items with this prefix are kept")
       ->type_name("PREFIX=DURATION")
       ->allow_extra_args(false);
+  set.add_flag("--include-plain-items", flags->includes_plain_items,
+               "With --history: existing items that end like a stamp expire, whichever operation wrote them")
+      ->needs("--history");
   set.add_flag("--confirm", flags->is_confirmed, "Set it; without this flag, only print what would expire");
   set.callback([=] { run_set(*flags); });
 

@@ -8,7 +8,7 @@ using rpc::FieldReader;
 using rpc::make_bytes_key;
 using rpc::make_varint_key;
 
-static_assert(static_cast<int>(RejectReason::kDivisionByZero) == v1::RejectReason_MAX);
+static_assert(static_cast<int>(RejectReason::kReservedItem) == v1::RejectReason_MAX);
 static_assert(static_cast<int>(AbortReason::kUnavailable) == v1::AbortReason_MAX);
 
 bool AnswerBatch::parse_batch(std::string_view bytes) {

@@ -81,6 +81,8 @@ std::string_view to_string(RejectReason reason) {
       return "results too large";
     case RejectReason::kDivisionByZero:
       return "division by zero";
+    case RejectReason::kReservedItem:
+      return "item ends like a stamp, and would expire as history";
     default:
       return "unspecified";
   }

@@ -38,6 +38,8 @@ RowView parse_row(std::string_view bytes) {
       std::tie(row.kind, row.bytes) = std::pair(Value::Kind::kBytes, fields.get_bytes());
     } else if (fields.get_key() == make_varint_key(v1::Page::Row::kIntegerValueFieldNumber)) {
       std::tie(row.kind, row.integer) = std::pair(Value::Kind::kInteger, fields.get_signed());
+    } else if (fields.get_key() == make_varint_key(v1::Page::Row::kIsHistoryFieldNumber)) {
+      row.is_history = fields.get_unsigned() != 0;
     }
   }
   if (fields.is_malformed() || row.kind == Value::Kind::kAbsent) throw_malformed_page();

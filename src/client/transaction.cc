@@ -124,6 +124,22 @@ Transaction& Transaction::put_stamped_integer(std::string_view partition, std::s
   return append_with_integer(*this, Operation::STAMPED_PUT, partition, item_prefix, integer);
 }
 
+Transaction& Transaction::put_history(std::string_view partition, std::string_view item,
+                                      std::string_view bytes) {
+  return OperationEncoder::append_operation(*this, Operation::PUT, partition, item, [&](auto& fields) {
+    fields.put_bytes(Operation::kBytesValueFieldNumber, bytes);
+    fields.put_unsigned(Operation::kIsHistoryFieldNumber, 1);
+  });
+}
+
+Transaction& Transaction::put_history_integer(std::string_view partition, std::string_view item,
+                                              int64_t integer) {
+  return OperationEncoder::append_operation(*this, Operation::PUT, partition, item, [&](auto& fields) {
+    fields.put_signed(Operation::kIntegerValueFieldNumber, integer);
+    fields.put_unsigned(Operation::kIsHistoryFieldNumber, 1);
+  });
+}
+
 Transaction& Transaction::remove(std::string_view partition, std::string_view item) {
   return OperationEncoder::append_operation(*this, Operation::DELETE, partition, item);
 }

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "import/json_lines_reader.h"
+#include "model/stamped_item.h"
 
 namespace tideline {
 namespace {
@@ -41,6 +42,10 @@ void read_input_file(const InputFile& file, InputRowVisitor visit_row) {
   const auto visit_valid_row = [&](InputRow row) {
     if (!file.partition_prefix.empty() && !row.partition.empty())
       row.partition = partition.assign(file.partition_prefix).append(row.partition);
+    row.is_history |= has_stamp_suffix(row.item) &&
+                      std::ranges::any_of(file.history_prefixes, [&](const std::string& prefix) {
+                        return has_history_prefix(row.item, prefix);
+                      });
     check_row_limits(row);
     visit_row(row);
   };
@@ -70,7 +75,7 @@ void add_to_summary(const client::RowView& row, InputSummary& summary) {
   ++summary.row_count;
   summary.checksum = hash_bytes(row.partition, summary.checksum + static_cast<uint64_t>(row.kind));
   summary.checksum = hash_bytes(row.item, summary.checksum + static_cast<uint64_t>(row.integer));
-  summary.checksum = hash_bytes(row.bytes, summary.checksum);
+  summary.checksum = hash_bytes(row.bytes, summary.checksum + uint64_t{row.is_history});
 }
 
 }  // namespace tideline

@@ -15,6 +15,8 @@ struct InputFile {
   CsvMapping csv_mapping;
   // Precedes every partition of the file.
   std::string partition_prefix;
+  // The items that have one of these prefixes and end with a stamp are history, also without a mark.
+  std::vector<std::string> history_prefixes;
 };
 
 struct InputSummary {

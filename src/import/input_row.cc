@@ -4,7 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include "model/limits.h"
+#include "model/stamped_item.h"
 
 namespace tideline {
 
@@ -44,6 +44,8 @@ void check_row_limits(const InputRow& row) {
   check_size("partition", row.partition.size(), kMaxPartitionBytes);
   check_size("item", row.item.size(), kMaxItemBytes);
   check_size("value", row.bytes.size(), kMaxValueBytes);
+  if (row.is_history && !has_stamp_suffix(row.item))
+    throw InputError(row.line_number, "the row is marked as history, but its item does not end with a stamp");
 }
 
 }  // namespace tideline

@@ -78,6 +78,10 @@ class LineParser {
         ++member_counts[kValue];
         continue;
       }
+      if (name == "history") {
+        if (value.get(row.is_history) != simdjson::SUCCESS) throw_error(R"("history" is not true or false)");
+        continue;
+      }
       const bool is_base64 = name.ends_with(kBase64Suffix);
       const std::string_view stem = name.substr(0, name.size() - (is_base64 ? kBase64Suffix.size() : 0));
       const size_t field = std::ranges::find(kFieldNames, stem) - kFieldNames.begin();

@@ -11,13 +11,14 @@ class RowBatch {
  public:
   void add_row(const InputRow& row) {
     rows_.push_back({copy_bytes(row.partition), copy_bytes(row.item), copy_bytes(row.bytes), row.kind,
-                     row.integer, row.line_number});
+                     row.is_history, row.integer, row.line_number});
   }
 
   // The result points into this batch.
   InputRow get_row(size_t index) const {
     const StoredRow& row = rows_[index];
-    return {{get_bytes(row.partition), get_bytes(row.item), row.kind, row.integer, get_bytes(row.bytes)},
+    return {{get_bytes(row.partition), get_bytes(row.item), row.kind, row.integer, get_bytes(row.bytes),
+             row.is_history},
             row.line_number};
   }
 
@@ -38,6 +39,7 @@ class RowBatch {
     ByteRange item;
     ByteRange bytes;
     client::Value::Kind kind;
+    bool is_history;
     int64_t integer;
     uint64_t line_number;
   };

@@ -18,6 +18,16 @@ client::ClientOptions adapt_for_bulk_load(client::ClientOptions options) {
   return options;
 }
 
+void put_row(const InputRow& row, client::Transaction& transaction) {
+  if (row.kind == Kind::kInteger) {
+    row.is_history ? transaction.put_history_integer(row.partition, row.item, row.integer)
+                   : transaction.put_integer(row.partition, row.item, row.integer);
+  } else {
+    row.is_history ? transaction.put_history(row.partition, row.item, row.bytes)
+                   : transaction.put(row.partition, row.item, row.bytes);
+  }
+}
+
 }  // namespace
 
 RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgress& progress)
@@ -86,11 +96,7 @@ client::Transaction RowBatchWriter::make_transaction(const Request& request) con
     } else if (!overwrites_) {
       transaction.check_absent(row.partition, row.item);
     }
-    if (row.kind == Kind::kInteger) {
-      transaction.put_integer(row.partition, row.item, row.integer);
-    } else {
-      transaction.put(row.partition, row.item, row.bytes);
-    }
+    put_row(row, transaction);
     if (guard) transaction.only_if(*guard);
   }
   return transaction;
@@ -112,7 +118,8 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
   // Only the results of a stored commit tell whether its rows had conflicts.
   if (result.is_committed() && !result.has_expired_results) {
     record_commit(request, result);
-  } else if (result.outcome == client::Outcome::kRejected && !overwrites_ && can_split) {
+  } else if (result.outcome == client::Outcome::kRejected &&
+             result.reject_reason != client::RejectReason::kReservedItem && !overwrites_ && can_split) {
     const auto submit_half = [&](size_t begin_index, size_t end_index, int number) {
       if (begin_index == end_index) return;
       ++pending_request_count_;

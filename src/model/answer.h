@@ -48,7 +48,9 @@ enum class RejectReason : uint8_t {
   kValueTooLarge,
   kResultTooLarge,
   kDivisionByZero,
-  kLast = kDivisionByZero,
+  // A plain write names an item that would expire as history.
+  kReservedItem,
+  kLast = kReservedItem,
 };
 
 // Identifies a commit, and orders the rows of stamped puts.

@@ -22,6 +22,7 @@ void Horizons::merge_horizons(const Horizons& other) {
   raise_horizon(results, other.results);
   for (const auto& [prefix, horizon] : other.history) raise_horizon(get_history_horizon(prefix), horizon);
   purge = std::max(purge, other.purge);
+  for (const std::string& prefix : other.history_scope.plain_prefixes) history_scope.add_plain_prefix(prefix);
 }
 
 bool Horizons::is_far_ahead_of(const Horizons& earlier) const {
@@ -30,6 +31,22 @@ bool Horizons::is_far_ahead_of(const Horizons& earlier) const {
          std::ranges::any_of(history, [&](const HistoryHorizon& entry) {
            return entry.horizon.is_overdue(earlier.find_history_horizon(entry.prefix).clock);
          });
+}
+
+Horizons combine_shard_horizons(std::span<const Horizons> shards) {
+  Horizons combined;
+  for (const Horizons& shard : shards) combined.merge_horizons(shard);
+  for (HistoryHorizon& entry : combined.history) {
+    bool is_in_effect = true;
+    for (const Horizons& shard : shards) {
+      if (std::ranges::count(shard.history_scope.history_prefixes, entry.prefix) > 0) continue;
+      // This shard may have plain items with the prefix, above its own horizon.
+      is_in_effect = false;
+      entry.horizon.clock = std::min(entry.horizon.clock, shard.find_history_horizon(entry.prefix).clock);
+    }
+    if (is_in_effect) combined.history_scope.history_prefixes.push_back(entry.prefix);
+  }
+  return combined;
 }
 
 }  // namespace tideline

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/codec.h"
+#include "model/history_scope.h"
 #include "model/stamped_item.h"
 
 namespace tideline {
@@ -56,6 +58,7 @@ struct Horizons {
   std::vector<HistoryHorizon> history;
   // The last purge that the replicas were told to run.
   PurgeScope purge;
+  HistoryScope history_scope;
 
   bool has_item_expired(std::string_view item) const {
     if (history.empty() || !has_stamp_suffix(item)) return false;
@@ -67,13 +70,16 @@ struct Horizons {
   Horizon& get_history_horizon(std::string_view prefix);
   // Returns the default for an unknown `prefix`.
   Horizon find_history_horizon(std::string_view prefix) const;
-  // Makes everything expire that has in `other`.
+  // Makes everything expire that has in `other`, and adds its plain prefixes.
   void merge_horizons(const Horizons& other);
   // True if some data has become overdue since `earlier` whose expiry that did not know, or for a new purge.
   bool is_far_ahead_of(const Horizons& earlier) const;
 
   bool operator==(const Horizons&) const = default;
-  TIDELINE_FIELDS(clock, request_ids, results, history, purge)
+  TIDELINE_FIELDS(clock, request_ids, results, history, purge, history_scope)
 };
+
+// Returns the horizons for a new shard that gets the unexpired rows of all `shards`.
+Horizons combine_shard_horizons(std::span<const Horizons> shards);
 
 }  // namespace tideline

@@ -41,7 +41,7 @@ std::string find_policy_error(const RetentionPolicy& policy) {
   if (policy.history.size() > kMaxHistoryPrefixCount)
     return fmt::format("the policy has {} history prefixes; the limit is {}", policy.history.size(),
                        kMaxHistoryPrefixCount);
-  for (const auto& [prefix, duration_us] : policy.history) {
+  for (const auto& [prefix, duration_us, includes_plain_items] : policy.history) {
     if (prefix.size() > kMaxItemBytes - kStampSuffixBytes)
       return fmt::format("a history prefix has {} bytes; the limit is {}", prefix.size(),
                          kMaxItemBytes - kStampSuffixBytes);

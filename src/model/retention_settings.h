@@ -14,9 +14,11 @@ namespace tideline {
 struct HistoryPolicy {
   std::string prefix;
   uint64_t duration_us = 0;
+  // The operator has declared that existing plain items with a stamp suffix may expire too.
+  bool includes_plain_items = false;
 
   auto operator<=>(const HistoryPolicy&) const = default;
-  TIDELINE_FIELDS(prefix, duration_us)
+  TIDELINE_FIELDS(prefix, duration_us, includes_plain_items)
 };
 
 // A duration of 0 means forever.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/history_scope.h"
 #include "model/ids.h"
 #include "model/value.h"
 
@@ -67,13 +68,15 @@ struct PageAnswer {
   uint64_t sum_low = 0;
   uint64_t integer_count = 0;
   uint64_t bytes_count = 0;
+  // That of the shard.
+  HistoryScope history_scope;
 
   absl::int128 get_sum() const { return absl::MakeInt128(sum_high, sum_low); }
   void set_sum(absl::int128 sum) {
     sum_high = absl::Int128High64(sum);
     sum_low = absl::Int128Low64(sum);
   }
-  TIDELINE_FIELDS(next_cursor, entries, sum_high, sum_low, integer_count, bytes_count)
+  TIDELINE_FIELDS(next_cursor, entries, sum_high, sum_low, integer_count, bytes_count, history_scope)
 };
 
 struct ReadOptions {

@@ -17,8 +17,8 @@ inline uint64_t load_stamp_clock(std::string_view bytes) {
 }
 
 // Returns true if `bytes` ends like a stamped item of the years 2005 to 2255 whose term is below 2^24. Stored
-// data depends on this rule. An item that it misjudges is compacted at another rate, and expires if the
-// operator has declared its prefix a history.
+// data depends on this rule. A plain item that ends so is compacted at another rate, and HistoryScope keeps
+// it from expiring.
 inline bool has_stamp_suffix(std::string_view bytes) {
   constexpr size_t kTermOffsetFromEnd = 6;
   if (bytes.size() < kStampSuffixBytes || bytes[bytes.size() - kTermOffsetFromEnd] != 0) return false;

@@ -7,6 +7,7 @@
 #include "model/computed_operation.h"
 #include "model/limits.h"
 #include "model/request_time.h"
+#include "model/stamped_item.h"
 
 namespace tideline {
 namespace {
@@ -46,6 +47,8 @@ std::string find_operation_error(const Operation& operation) {
   if (operation.kind == OperationKind::kAppend && operation.value.kind != ValueKind::kBytes) {
     return "append requires a bytes value";
   }
+  if (operation.is_history && !has_stamp_suffix(operation.item))
+    return "is_history is set, but the item does not end with a stamp and an operation index";
   if (operation.has_min && operation.has_max && operation.min > operation.max) {
     return fmt::format("min {} is greater than max {}", operation.min, operation.max);
   }

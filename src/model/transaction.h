@@ -40,6 +40,8 @@ enum class OperationKind : uint8_t {
 struct Operation {
   // Precedes the expressions in the encoding. No OperationKind has this value.
   static constexpr uint8_t kExpressionMarker = 0x7F;
+  // Likewise for `is_history`.
+  static constexpr uint8_t kHistoryMarker = 0x7E;
 
   OperationKind kind = OperationKind::kGet;
   std::string_view partition;
@@ -65,6 +67,8 @@ struct Operation {
 
   // Concatenated Expressions, which stand for the fields of their roles (see computed_operation.h).
   std::string_view expressions;
+  // kPut: the item is a copy of one that a stamped put created.
+  bool is_history = false;
 
   bool is_check() const {
     return (kind >= OperationKind::kCheckEquals && kind <= OperationKind::kCheckRange) ||
@@ -92,6 +96,7 @@ struct Operation {
   void visit_fields(auto& visit) {
     // Stored digests cover these bytes, so an operation without expressions must keep its encoding.
     if (visit.has_marker(kExpressionMarker, !expressions.empty())) visit(expressions);
+    if (visit.has_marker(kHistoryMarker, is_history)) visit(is_history);
     visit(kind, partition, item);
     if (has_value()) visit(value);
     if (is_range()) visit(end_item, limit, is_reverse, expected_entries);

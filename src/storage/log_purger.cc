@@ -19,7 +19,10 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_
   deletion_time_ = log.has_deleted_epochs(stores.list_shards()) ? std::optional(deletion_time_.value_or(now))
                                                                 : std::nullopt;
   needs_round |= deletion_time_ && now - *deletion_time_ >= kDeletionGracePeriodCount * grace_period_;
-  if (!needs_round || round_) return;
+  due_time_ = needs_round && !round_ ? std::optional(due_time_.value_or(now)) : std::nullopt;
+  if (!due_time_ || (now - *due_time_ < kOutageGracePeriodCount * grace_period_ && log.has_lagging_copy()))
+    return;
+  due_time_.reset();
   deletion_time_.reset();
   log.start_purge();
   round_ = {std::move(scopes), now + grace_period_};

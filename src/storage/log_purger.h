@@ -30,10 +30,15 @@ class LogPurger {
 
   // Under load, the log recycles the segments of a deleted replica by itself within this many grace periods.
   static constexpr int kDeletionGracePeriodCount = 20;
+  // A round would force a node that is down to copy whole shards, and no purge is complete before that node
+  // has taken part. So a round waits for it for up to this many grace periods, which is an hour.
+  static constexpr int kOutageGracePeriodCount = 240;
 
   const Clock::duration grace_period_;
   // Since then, the log has had epochs of deleted replicas.
   std::optional<Clock::time_point> deletion_time_;
+  // Since then, a round has been due.
+  std::optional<Clock::time_point> due_time_;
   std::optional<Round> round_;
   // Those of the last complete round.
   Scopes purged_scopes_;

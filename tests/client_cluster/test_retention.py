@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from local_cluster import run_cluster
 
-from tideline import Client, ClientOptions, Expired, Invalid, Transaction, Unknown
+from tideline import Client, ClientOptions, Expired, Invalid, RejectReason, Transaction, Unknown
 
 OPTIONS = ("--round-trip-scale", "0.1", "--memory", "512MiB")
 
@@ -116,6 +116,38 @@ def test_late_retry_is_expired_and_pays_nothing(new_cluster):
     assert "10 of 10 shards have equal replicas" in cluster.run_command("compare-replicas")
     # The cluster's own writes must not expire either.
     assert "tokyo-2 serves" in cluster.run_command("cluster", "add-node", "tokyo")
+
+
+def test_plain_item_that_ends_like_a_stamp_survives_retention_export_and_import(new_cluster, tmp_path):
+    cluster, client = new_cluster
+    suffix = (time.time_ns() // 1000).to_bytes(8, "big") + bytes(8)
+    client.execute(
+        Transaction().put("ann", b"due/" + suffix, 1).put_stamped("ann", "history/", 2)
+    ).require_commit()
+    export = tmp_path / "export.jsonl"
+    export.write_text(cluster.run_command("export"))
+    rows = list(map(json.loads, export.read_text().splitlines()[1:-1]))
+    assert [row.pop("history", False) for row in rows] == [False, True]
+
+    cluster.run_command("retention", "set", "--history", "history/=1s", "--confirm")
+    output = cluster.run_command("retention", "set", "--history", "due/=1s", "--confirm", expected_status=1)
+    assert 'start with "due/\\x00"' in output
+    result = client.execute(Transaction().put("ann", b"history/" + suffix, 3))
+    assert result.reason is RejectReason.RESERVED_ITEM
+    result = client.transact(lambda attempt: attempt.add("ann", b"history/" + suffix, 3))
+    assert result.reason is RejectReason.RESERVED_ITEM
+
+    cluster.run_command("import", export, "--add-prefix", "marked/")
+    unmarked_export = tmp_path / "unmarked.jsonl"
+    unmarked_export.write_text("\n".join(map(json.dumps, rows)))
+    arguments = ("import", unmarked_export, "--add-prefix", "unmarked/")
+    assert "pass --history PREFIX" in cluster.run_command(*arguments, expected_status=2)
+    cluster.run_command(*arguments, "--history", "history/", "--progress", tmp_path / "second.progress")
+    partitions = ("ann", "marked/ann", "unmarked/ann")
+    wait_until(lambda: all(list_items(client, partition) == [b"due/" + suffix] for partition in partitions))
+
+    cluster.run_command("retention", "set", "--history", "due/=1s", "--include-plain-items", "--confirm")
+    wait_until(lambda: list_items(client, "ann") == [])
 
 
 def test_erased_values_leave_results_and_files_and_a_resend_pays_nothing(new_cluster):

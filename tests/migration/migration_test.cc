@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "migration/released_node.h"
+#include "protocol/replication/applier.h"
 #include "storage/io/checksum.h"
 #include "storage/log/local_witness.h"
 #include "storage/log/log_format.h"
@@ -127,6 +128,18 @@ TEST_P(MigrationTest, ReplicasWithDifferentCheckpointsConvertEpochsIdentically) 
     }
   }
   EXPECT_GT(compared_count, 10U);
+}
+
+TEST_P(MigrationTest, NoOldItemIsKnownToBeHistory) {
+  ASSERT_EQ(node_.try_start(), absl::OkStatus());
+  for (const auto& [shard, store, checkpoint, log] : node_.replicas) {
+    LogState state;
+    ASSERT_TRUE(decode_checkpoint(checkpoint, state));
+    for (const Epoch& epoch : log.epochs)
+      ASSERT_TRUE(state.apply_epoch(
+          epoch, [](const RowKey&, const Value&, const RowVersion&) {}, [] {}));
+    EXPECT_THAT(state.get_retention().horizons.history_scope.plain_prefixes, testing::ElementsAre(""));
+  }
 }
 
 TEST_P(MigrationTest, KeepsCheckpointedEpochsForAFollowerThatIsBehind) {

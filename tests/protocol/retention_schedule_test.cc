@@ -40,6 +40,36 @@ TEST(RetentionScheduleTest, HorizonAdvancesAtMostTwiceAsFastAsTimeAndNeverFalls)
   EXPECT_EQ(record.horizons.request_ids.clock, kStart - 50 * kSecond);
 }
 
+TEST(RetentionScheduleTest, HorizonCatchesUpWithAnotherShardButDoesNotPassIt) {
+  RetentionRecord record = start_policy({.request_id_duration_us = 60 * kSecond});
+  advance_horizons(kStart + 9000 * kSecond, 1s, record, kStart + 3600 * kSecond);
+  EXPECT_EQ(record.horizons.request_ids.clock, kStart + 3540 * kSecond);
+  advance_horizons(kStart + 4000 * kSecond, 1s, record, kStart + 9000 * kSecond);
+  EXPECT_EQ(record.horizons.request_ids.clock, kStart + 3940 * kSecond);
+}
+
+TEST(RetentionScheduleTest, OutageDelaysNoErasureAndClockJumpExpiresOnlyTheResultsBeforeIt) {
+  RetentionRecord record = start_policy({.request_id_duration_us = 60 * kSecond});
+  const uint64_t erasure_clock = kStart + 3600 * kSecond;
+  adopt_settings({.erasure_clock = erasure_clock}, erasure_clock, record);
+  advance_horizons(erasure_clock + 60 * kSecond, 0s, record);
+  EXPECT_EQ(find_due_purge(record), std::nullopt);
+  advance_horizons(erasure_clock + 86'400 * kSecond, 0s, record);
+  EXPECT_EQ(find_due_purge(record), erasure_clock);
+  EXPECT_EQ(record.horizons.results.clock, erasure_clock + 1);
+  EXPECT_EQ(record.horizons.request_ids.clock, kStart - 60 * kSecond);
+}
+
+TEST(RetentionScheduleTest, RetentionInEffectSurvivesAPlainPrefixThatIsMergedOverIt) {
+  RetentionRecord record = start_policy({.history = {{"log/", 60 * kSecond}}});
+  record.horizons.history_scope.add_plain_prefix("");
+  adopt_settings({{.version = 2, .history = {{"log/a/", 9 * kSecond}, {"due/", 9 * kSecond}}}}, kStart,
+                 record);
+  advance_horizons(kStart, 0s, record);
+  EXPECT_EQ(record.horizons.find_history_horizon("log/a/").clock, kStart - 9 * kSecond);
+  EXPECT_EQ(record.horizons.find_history_horizon("due/").clock, 0);
+}
+
 TEST(RetentionScheduleTest, RevokedPrefixKeepsItsHorizonAndAnOlderPolicyIsIgnored) {
   RetentionRecord record = start_policy({.history = {{"log/", 60 * kSecond}}});
   const RetentionSettings first_settings = record.settings;

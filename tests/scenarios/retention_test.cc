@@ -33,6 +33,13 @@ class Retention : public RequestIdScenario {
     return entries.size();
   }
 
+  // Returns an item that ends with the current time and a counter, and so like a stamp.
+  std::string make_timed_item(std::string prefix) {
+    append_stamp_suffix(prefix, {.clock = get_wall_clock()}, 1);
+    return prefix;
+  }
+  std::string write_item(Operation operation) { return execute_request(kTokyo, {operation}); }
+
   uint64_t policy_version_ = 0;
 };
 
@@ -141,6 +148,78 @@ TEST_F(Retention, OnlyOldStampedItemsWithThePrefixExpire) {
   }
 }
 
+TEST_F(Retention, PlainWriteThatWouldExpireIsRejected) {
+  set_policy({.history = {{"history/", kRetentionUs}}});
+  const std::string item = make_timed_item("history/");
+  const Key key = tokyo_wallet_.with_item(item);
+  const Operation append{OperationKind::kAppend, key.partition, item, Value::make_bytes("x")};
+  for (const Operation& write : {make_put(key, 1), make_add(key, 1), append})
+    EXPECT_EQ(write_item(write), "rejected reserved_item at 0");
+  EXPECT_EQ(execute_request(kOregon, {make_add(oregon_wallet_, 1), make_put(key, 1)}),
+            "rejected reserved_item at 1");
+  EXPECT_EQ(write_item({OperationKind::kDelete, key.partition, item}), "committed");
+
+  run_for(kRetention + 1s);
+  set_policy({});
+  EXPECT_EQ(write_item(make_put(key, 1)), "rejected reserved_item at 0");
+  EXPECT_EQ(write_item(make_put(key.with_item(make_timed_item("history/")), 1)), "committed");
+}
+
+TEST_F(Retention, EarlierPlainItemPreventsTheRetentionOfItsPrefixUntilItIsIncluded) {
+  const Key history = tokyo_wallet_.with_item("history/");
+  const Key journal = tokyo_wallet_.with_item("journal/");
+  const std::string item = make_timed_item("history/due/");
+  ASSERT_EQ(write_item(make_put(history.with_item(item), 1)), "committed");
+  ASSERT_EQ(write_item(make_stamped_put(journal, 1)), "committed");
+  restart_all_nodes();
+  heal_and_settle();
+  set_policy({.history = {{"history/", kRetentionUs}, {"journal/", kRetentionUs}}});
+  run_for(2 * kRetention);
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 1);
+  EXPECT_EQ(count_rows(journal, ReadMode::kStrict), 0);
+  set_policy(
+      {.history = {{.prefix = "history/", .duration_us = kRetentionUs, .includes_plain_items = true}}});
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 0);
+  EXPECT_EQ(write_item(make_put(history.with_item(item), 1)), "rejected reserved_item at 0");
+}
+
+TEST_F(Retention, PlainWriteThatRacesWithThePolicyIsRejectedOrKept) {
+  size_t committed_count = 0;
+  RetentionPolicy policy;
+  constexpr int kRoundCount = 20;
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string prefix = "history/" + std::to_string(round) + "/";
+    policy.history.push_back({prefix, kRetentionUs});
+    policy.version = ++policy_version_;
+    policy.start_clock = get_wall_clock();
+    cluster_->request_retention(kVirginia, {policy});
+    run_for(round * 5ms);
+    const std::string answer = write_item(make_put(tokyo_wallet_.with_item(make_timed_item(prefix)), 1));
+    ASSERT_THAT(answer, testing::AnyOf("committed", "rejected reserved_item at 0"));
+    committed_count += answer == "committed";
+  }
+  ASSERT_GT(committed_count, 0);
+  ASSERT_LT(committed_count, kRoundCount);
+  run_for(2 * kRetention);
+  EXPECT_EQ(count_rows(tokyo_wallet_.with_item("history/"), ReadMode::kStrict), committed_count);
+}
+
+TEST_F(Retention, CopiedHistoryExpiresLikeItsOriginal) {
+  const Key history = tokyo_wallet_.with_item("history/");
+  const auto copy_history = [&] {
+    const std::string item = make_timed_item("history/");
+    Operation put = make_put(history.with_item(item), 1);
+    put.is_history = true;
+    return write_item(put);
+  };
+  ASSERT_EQ(copy_history(), "committed");
+  set_policy({.history = {{"history/", kRetentionUs}}});
+  ASSERT_EQ(copy_history(), "committed");
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 2);
+  run_for(kRetention + 1s);
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 0);
+}
+
 TEST_F(Retention, JumpOfAllClocksExpiresNothingAtOnce) {
   set_policy({.request_id_duration_us = kRetentionUs});
   const Transaction payment = make_payment(get_wall_clock());
@@ -154,6 +233,22 @@ TEST_F(Retention, JumpOfAllClocksExpiresNothingAtOnce) {
                                   .operations = {make_add(virginia_wallet_, 1)},
                                   .request_time = get_wall_clock()}),
             "committed");
+}
+
+TEST_F(Retention, ShardThatHadNoLeaderCatchesUpAtOnce) {
+  set_policy({.request_id_duration_us = kRetentionUs});
+  const Transaction payment{
+      .request_id = "payment", .operations = {make_add(tokyo_wallet_, 1)}, .request_time = get_wall_clock()};
+  ASSERT_EQ(send_once(kTokyo, payment), "committed");
+  const std::array faults = {isolate_node(kTokyo), isolate_node(kSingapore)};
+  run_for(6 * kRetention);
+  for (const LinkFaultId fault : faults) remove_link_fault(fault);
+  heal_and_settle();
+  run_for(2s);
+  EXPECT_EQ(send_once(kTokyo, {.request_id = "late",
+                               .operations = payment.operations,
+                               .request_time = get_wall_clock(-kRetention - 3s)}),
+            "expired");
 }
 
 TEST_F(Retention, ShardThatMissesThePolicyGetsItFromAnother) {

@@ -7,6 +7,7 @@ using ::testing::IsEmpty;
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr size_t kEpochBytes = size_t{8} << 10;
+constexpr PurgeScope kPurgeScope{.write_clock = 20};
 
 // The log retains 1 MiB, or 128 epochs.
 class CatchUpLogTest : public ::testing::Test {
@@ -53,17 +54,23 @@ class CatchUpLogTest : public ::testing::Test {
     return index;
   }
 
-  void purge_shard() {
-    const PurgeScope scope{.write_clock = 20};
+  void start_purge() {
     node_.get_store().get_versioned_reader().set_checkpoint_clock(0);
-    node_.get_store().set_horizons({.clock = 30, .purge = scope});
-    wait_until([&] {
-      node_.append_epoch(0, ++last_index_, 1, "clock");
-      node_.sync_log();
-      node_.poll_store();
-      if (node_.get_store().is_checkpoint_due()) node_.save_checkpoint(last_index_);
-      return node_.get_store().get_purged_scope() == scope;
-    });
+    node_.get_store().set_horizons({.clock = 30, .purge = kPurgeScope});
+  }
+
+  // Appends an epoch, and returns true if the purge is complete.
+  bool advance_purge() {
+    node_.append_epoch(0, ++last_index_, 1, "clock");
+    node_.sync_log();
+    node_.poll_store();
+    if (node_.get_store().is_checkpoint_due()) node_.save_checkpoint(last_index_);
+    return node_.get_store().get_purged_scope() == kPurgeScope;
+  }
+
+  void purge_shard() {
+    start_purge();
+    wait_until([&] { return advance_purge(); });
   }
 
   // Closes the node.
@@ -160,7 +167,26 @@ TEST_F(CatchUpLogTest, ADiscardedStoreLeavesNoEpochs) {
   EXPECT_THAT(list_catch_up_files(), IsEmpty());
 }
 
-TEST_F(CatchUpLogTest, APurgeDoesNotWaitForAnAbsentCopy) {
+TEST_F(CatchUpLogTest, APurgeKeepsTheEpochsOfAnAbsentCopyUntilItReturns) {
+  // The grace period is 0.5 s, so the purge waits for 2 minutes.
+  node_.config.options.snapshot_timeout = std::chrono::seconds(1);
+  node_.reopen();
+  fill_store(8 * kMebibyte);
+  node_.get_log().set_catch_up_index(0, 2);
+  write_epochs(200);
+  const std::string payload = make_payload(0, last_index_);
+  const auto return_time = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+  start_purge();
+  wait_until([&] { return advance_purge() || std::chrono::steady_clock::now() >= return_time; });
+  EXPECT_THAT(node_.read_log(0, 2), testing::Not(IsEmpty()));
+  wait_until([&] {
+    node_.get_log().set_catch_up_index(0, last_index_ + 2);
+    return advance_purge();
+  });
+  EXPECT_FALSE(has_payload_in_log(payload));
+}
+
+TEST_F(CatchUpLogTest, APurgeDoesNotWaitForeverForAnAbsentCopy) {
   fill_store(8 * kMebibyte);
   node_.get_log().set_catch_up_index(0, 2);
   write_epochs(200);

@@ -10,8 +10,7 @@ namespace {
 
 // The enumerations of the two sides have the same order.
 static_assert(static_cast<int>(client::Value::Kind::kInteger) == static_cast<int>(ValueKind::kLast));
-static_assert(static_cast<int>(client::RejectReason::kDivisionByZero) ==
-              static_cast<int>(RejectReason::kLast));
+static_assert(static_cast<int>(client::RejectReason::kReservedItem) == static_cast<int>(RejectReason::kLast));
 static_assert(static_cast<int>(client::AbortReason::kUnavailable) == static_cast<int>(AbortReason::kLast));
 
 // The library reports a look-up that found nothing as kUnknown with this message.

@@ -23,8 +23,8 @@ constexpr std::array kOperationNames = {"get",
 constexpr std::array kOutcomeNames = {"committed", "rejected",    "aborted",  "unknown",
                                       "not_found", "id_conflict", "snapshot", "expired"};
 constexpr std::array kRejectReasonNames = {
-    "none",        "check_failed", "below_min",       "above_max",        "overflow",
-    "missing_key", "wrong_type",   "value_too_large", "result_too_large", "division_by_zero"};
+    "none",       "check_failed",    "below_min",        "above_max",        "overflow",     "missing_key",
+    "wrong_type", "value_too_large", "result_too_large", "division_by_zero", "reserved_item"};
 constexpr std::array kAbortReasonNames = {"none", "rolled_back", "conflict", "overloaded", "unavailable"};
 
 }  // namespace

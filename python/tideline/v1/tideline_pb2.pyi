@@ -51,6 +51,7 @@ OUTCOME_UNSPECIFIED: Outcome
 OVERLOADED: AbortReason
 REJECTED: Outcome
 REJECT_REASON_UNSPECIFIED: RejectReason
+RESERVED_ITEM: RejectReason
 RESULT_TOO_LARGE: RejectReason
 ROLLED_BACK: AbortReason
 SNAPSHOT: Outcome
@@ -316,7 +317,7 @@ class NodeStatus(_message.Message):
     def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ..., unreleased_shard_count: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]
+    __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "is_history", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ADD: Operation.Kind
@@ -336,6 +337,7 @@ class Operation(_message.Message):
     GET: Operation.Kind
     GUARD_FIELD_NUMBER: _ClassVar[int]
     INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+    IS_HISTORY_FIELD_NUMBER: _ClassVar[int]
     ITEM_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
     KIND_UNSPECIFIED: Operation.Kind
@@ -360,6 +362,7 @@ class Operation(_message.Message):
     expected_entries: _containers.RepeatedCompositeFieldContainer[Entry]
     guard: Expression
     integer_value: int
+    is_history: bool
     item: bytes
     kind: Operation.Kind
     limit: int
@@ -371,21 +374,23 @@ class Operation(_message.Message):
     partition: bytes
     reverse: bool
     value_expression: Expression
-    def __init__(self, kind: _Optional[_Union[Operation.Kind, str]] = ..., partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., must_exist: bool = ..., end_item: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., expected_entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., guard: _Optional[_Union[Expression, _Mapping]] = ..., condition: _Optional[_Union[Expression, _Mapping]] = ..., amount_expression: _Optional[_Union[Expression, _Mapping]] = ..., min_expression: _Optional[_Union[Expression, _Mapping]] = ..., max_expression: _Optional[_Union[Expression, _Mapping]] = ..., value_expression: _Optional[_Union[Expression, _Mapping]] = ...) -> None: ...
+    def __init__(self, kind: _Optional[_Union[Operation.Kind, str]] = ..., partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., must_exist: bool = ..., end_item: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., expected_entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., guard: _Optional[_Union[Expression, _Mapping]] = ..., condition: _Optional[_Union[Expression, _Mapping]] = ..., amount_expression: _Optional[_Union[Expression, _Mapping]] = ..., min_expression: _Optional[_Union[Expression, _Mapping]] = ..., max_expression: _Optional[_Union[Expression, _Mapping]] = ..., value_expression: _Optional[_Union[Expression, _Mapping]] = ..., is_history: bool = ...) -> None: ...
 
 class Page(_message.Message):
     __slots__ = ["bytes_count", "integer_count", "next_cursor", "partitions", "rows", "shard_count", "sum_high", "sum_low"]
     class Row(_message.Message):
-        __slots__ = ["bytes_value", "integer_value", "item", "partition"]
+        __slots__ = ["bytes_value", "integer_value", "is_history", "item", "partition"]
         BYTES_VALUE_FIELD_NUMBER: _ClassVar[int]
         INTEGER_VALUE_FIELD_NUMBER: _ClassVar[int]
+        IS_HISTORY_FIELD_NUMBER: _ClassVar[int]
         ITEM_FIELD_NUMBER: _ClassVar[int]
         PARTITION_FIELD_NUMBER: _ClassVar[int]
         bytes_value: bytes
         integer_value: int
+        is_history: bool
         item: bytes
         partition: bytes
-        def __init__(self, partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ...) -> None: ...
+        def __init__(self, partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., is_history: bool = ...) -> None: ...
     BYTES_COUNT_FIELD_NUMBER: _ClassVar[int]
     INTEGER_COUNT_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]

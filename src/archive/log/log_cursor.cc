@@ -24,7 +24,7 @@ LogCursor::LogCursor(EpochIndex index, const std::string& metadata) {
 
 LogCursor LogCursor::start_new_log(TermId term_id, uint64_t clock, const Horizons& horizons) {
   std::string payload = encode(EpochHeader());
-  if (horizons.clock != 0)
+  if (horizons != Horizons())
     append_delimited(payload, RetentionRecord::kKind, RetentionRecord{.horizons = horizons});
   append_delimited(payload, ClockRecord::kKind, ClockRecord{clock});
   LogCursor cursor;

@@ -194,7 +194,7 @@ class Restore {
     });
   }
 
-  // Returns the highest horizons of the archived shards.
+  // Returns the combined horizons of the archived shards.
   Horizons route_rows(const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
     std::vector<Horizons> shard_horizons(sources_.size());
     Progress progress("reading", sources_.size(), "archived shards");
@@ -215,9 +215,7 @@ class Restore {
       remove_path(path);
       progress.finish_item();
     });
-    Horizons horizons;
-    for (const Horizons& other : shard_horizons) horizons.merge_horizons(other);
-    return horizons;
+    return combine_shard_horizons(shard_horizons);
   }
 
   const Archive& archive_;

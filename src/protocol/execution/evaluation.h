@@ -51,6 +51,8 @@ struct Evaluation {
     kUndecided,
     // The piece must wait for a write of `blocker` that it should not build on.
     kUnconfirmed,
+    // The piece must wait until the leader has logged ExpiryCheck::requested_scope.
+    kAwaitingScope,
   };
 
   bool is_blocked() const { return status != Status::kExecuted && status != Status::kStored; }

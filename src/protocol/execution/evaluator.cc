@@ -48,10 +48,10 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
 
 Evaluation* Evaluator::try_evaluate_without_keys(PieceContent& content, const LockPlan& lock_plan) {
   if (!keyless_evaluator_.is_eligible(content, lock_plan)) return nullptr;
-  const auto has_item_expired = [&](const Operation& operation) {
-    return expiry_.horizons.has_item_expired(operation.item);
+  const auto depends_on_retention = [&](const Operation& operation) {
+    return is_ambiguous_write(operation) || expiry_.horizons.has_item_expired(operation.item);
   };
-  if (has_request_expired(content) || std::ranges::any_of(content.operations, has_item_expired))
+  if (has_request_expired(content) || std::ranges::any_of(content.operations, depends_on_retention))
     return nullptr;
   begin_evaluation(content, lock_plan);
   if (!keyless_evaluator_.run_operations(content, takes_locks_, effects_, results_, *evaluation_))
@@ -205,6 +205,7 @@ bool Evaluator::run_computed_operation(const PieceOperation& operation) {
 bool Evaluator::run_operation(const PieceOperation& operation) {
   if (operation.kind == OperationKind::kStampedPut) return run_stamped_put(operation);
   if (operation.is_range()) return run_scan(operation);
+  if (is_ambiguous_write(operation) && !check_ambiguous_write(operation)) return false;
   Key& key = *operation.key;
   Access& access = accesses_.find_or_create_access(key, operation.mode);
   if (!std::exchange(access.is_acquired, true)) {
@@ -226,6 +227,15 @@ bool Evaluator::run_operation(const PieceOperation& operation) {
   access.is_written |= operation.is_write();
   if (operation.is_write() && access.value.is_present()) range_reader_.record_write(key);
   return true;
+}
+
+bool Evaluator::check_ambiguous_write(const PieceOperation& write) {
+  const Horizons& horizons = expiry_.horizons;
+  if (horizons.history_scope.is_reserved_for_history(write.item) || horizons.has_item_expired(write.item))
+    return observer_.reject_piece(RejectReason::kReservedItem, write.index);
+  if (horizons.history_scope.has_plain_prefix(write.item)) return true;
+  expiry_.requested_scope.add_plain_item(write.item);
+  return observer_.block_piece(Status::kAwaitingScope, *write.key);
 }
 
 // The loader has stopped early, or the write that hid the stored value has been rolled back.

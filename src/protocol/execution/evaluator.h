@@ -52,6 +52,7 @@ class Evaluator {
   bool run_append(const PieceOperation& append, Access& access);
   bool run_delta(const PieceOperation& add, Access& access);
   bool apply_escrow_result(Key& key, const EscrowResult& result, uint16_t operation_index);
+  bool check_ambiguous_write(const PieceOperation& write);
   bool run_stamped_put(const PieceOperation& put);
   bool run_scan(const PieceOperation& scan);
   bool add_result(const PieceOperation& read, std::string_view entries);

@@ -9,6 +9,7 @@ using Status = Evaluation::Status;
 constexpr Duration kDecisionSlack = std::chrono::milliseconds(100);
 // Another worker may release the overdraft permit, and does not wake this one.
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kScopePollInterval = std::chrono::milliseconds(5);
 
 WaitCause get_wait_cause(Cause timeout_cause) {
   if (timeout_cause == Cause::kReadTimeout) return WaitCause::kDiskRead;
@@ -210,6 +211,11 @@ void Scheduler::wait_for_reader(Piece& piece, const Evaluation& evaluation, Key&
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   const Status status = evaluation.status;
   if (status == Status::kLocked || status == Status::kUndecided) return wait_for_holders(piece, evaluation);
+  if (status == Status::kAwaitingScope) {
+    if (!admit_stalled_piece(piece, Cause::kDependencyTimeout)) return;
+    return begin_wait(piece, Cause::kDependencyTimeout, clock_.now + kScopePollInterval)
+        .queue_entry.leave_queues(woken_);
+  }
   if (status == Status::kUnconfirmed) {
     // Its wait would spread the stall through its transaction's locks, so the origin waits instead.
     if (piece.lock_plan.holds_locks_elsewhere)

@@ -14,7 +14,9 @@ struct RetentionUpdate {
   RetentionSettings settings;
   // What remains of kUntimedWriteWindow after the last write without a request time that any leader got.
   uint32_t untimed_window_us = 0;
-  TIDELINE_FIELDS(settings, untimed_window_us)
+  // The sender's RetentionRecord::trusted_clock, or 0 from an operator's node.
+  uint64_t trusted_clock = 0;
+  TIDELINE_FIELDS(settings, untimed_window_us, trusted_clock)
 };
 
 using RetentionMessages = MessageList<RetentionUpdate>;

@@ -10,9 +10,6 @@ constexpr size_t kMaxPrefetchBytes = 8192;
 // An encoded state grows in parts of about this size, which are still cached when they are copied.
 constexpr size_t kStatePartBytes = size_t{60} << 10;
 constexpr RecordId kStatePrefetchDistance = 16;
-// In an encoded state, it precedes the RetentionRecord and then the Ownership, if they are present. No open
-// record has this id.
-constexpr uint8_t kSectionMarker = 0;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -251,7 +248,7 @@ absl::Cord LogState::encode_state() const {
     bytes.clear();
   };
   append_encoded(bytes, next_record_id_, clock_, epoch_decoder_.encode_state());
-  if (retention_.horizons.clock != 0 || !ownership_.is_default())
+  if (retention_.horizons != Horizons() || !ownership_.is_default())
     append_encoded(bytes, kSectionMarker, retention_);
   if (!ownership_.is_default()) append_encoded(bytes, kSectionMarker, ownership_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {

@@ -49,6 +49,10 @@ struct PendingWrites {
 
 class LogState {
  public:
+  // In an encoded state, it precedes the RetentionRecord and then the Ownership, if they are present. No open
+  // record has this id.
+  static constexpr uint8_t kSectionMarker = 0;
+
   using RowWriter = absl::FunctionRef<void(const RowKey&, const Value&, const RowVersion&)>;
 
   // Returns false if the payload is malformed; the state is then unusable.

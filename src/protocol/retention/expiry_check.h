@@ -1,11 +1,19 @@
 // What a leader's evaluator needs to know about retention.
 #pragma once
 
+#include "model/transaction.h"
 #include "protocol/planted_bug.h"
 #include "protocol/request_id/row_plan.h"
 #include "protocol/retention/row_expiry.h"
 
 namespace tideline {
+
+// True if `operation` can create a plain item that a store cannot tell from history.
+inline bool is_ambiguous_write(const Operation& operation) {
+  return has_stamp_suffix(operation.item) && !operation.is_history &&
+         (operation.kind == OperationKind::kPut || operation.kind == OperationKind::kAppend ||
+          operation.kind == OperationKind::kAdd);
+}
 
 struct ExpiryCheck {
   // For a write. Returns true if the shard may have dropped a row of an earlier send. The caller has loaded
@@ -25,8 +33,10 @@ struct ExpiryCheck {
   Horizons horizons;
   // No later stamp of a transaction with this shard is lower.
   uint64_t min_stamp_clock = 0;
-  // RetentionKeeper clears it.
+  // RetentionKeeper clears these two.
   bool has_untimed_write = false;
+  // Has the plain prefixes for which writes wait.
+  HistoryScope requested_scope;
 };
 
 }  // namespace tideline

@@ -22,6 +22,7 @@ void RetentionKeeper::handle_update(const RetentionUpdate& update) {
   if (const Duration window = std::min(Duration(update.untimed_window_us), kUntimedWriteWindow);
       window.count() > 0)
     record_untimed_write(clock_.now + window - kUntimedWriteWindow - kMaxHopDelay);
+  peer_trusted_clock_ = std::max(peer_trusted_clock_, update.trusted_clock);
   if (!adopt_settings(update.settings, clock_.wall_clock, record_)) return;
   next_update_time_ = Time::min();
   request_record();
@@ -32,11 +33,11 @@ void RetentionKeeper::on_heartbeat() {
   check_.min_stamp_clock = builder_.get_clock();
   if (std::exchange(check_.has_untimed_write, false)) record_untimed_write(now);
   if (now >= next_update_time_) send_update();
+  if (is_scope_requested()) request_record();
   if (record_.settings == RetentionSettings()) return;
-  const std::optional<Duration> interval = get_advance_interval(record_.settings.policy);
   // These records bypass admission, so they would otherwise outrun a slow replication without limit.
   const bool is_previous_applied = applied_state_.get_retention().horizons.clock >= record_.horizons.clock;
-  if (is_previous_applied && interval && now - last_advance_time_ >= *interval &&
+  if (is_previous_applied && now >= next_advance_time_ && get_advance_interval(record_.settings.policy) &&
       clock_.wall_clock > record_.trusted_clock)
     request_record();
   const std::optional<uint64_t> write_clock = find_due_purge(record_);
@@ -61,7 +62,7 @@ void RetentionKeeper::record_untimed_write(Time time) {
 }
 
 void RetentionKeeper::send_update() {
-  RetentionUpdate update{record_.settings};
+  RetentionUpdate update{.settings = record_.settings, .trusted_clock = record_.trusted_clock};
   if (const std::optional<Duration> age = get_untimed_write_age();
       age && *age < kUntimedWriteWindow && record_.horizons.request_ids.clock == 0)
     update.untimed_window_us = static_cast<uint32_t>((kUntimedWriteWindow - *age).count());
@@ -78,7 +79,11 @@ void RetentionKeeper::request_record() {
 void RetentionKeeper::append_record() {
   is_record_due_ = false;
   // The shard's own clock would stay in the future after the wall clocks have been there.
-  advance_horizons(clock_.wall_clock, clock_.now - std::exchange(last_advance_time_, clock_.now), record_);
+  advance_horizons(clock_.wall_clock, clock_.now - std::exchange(last_advance_time_, clock_.now), record_,
+                   peer_trusted_clock_);
+  next_advance_time_ = clock_.now + get_advance_interval(record_.settings.policy).value_or(Duration(0));
+  for (const std::string& prefix : std::exchange(check_.requested_scope.plain_prefixes, {}))
+    record_.horizons.history_scope.add_plain_prefix(prefix);
   // A snapshot at an earlier clock may already have been read.
   record_.horizons.clock = builder_.create_stamp(0).clock;
   // The templates of a checkpoint can contain the values of recent records.

@@ -29,13 +29,14 @@ class RetentionKeeper {
   // Must directly precede the sealing of an epoch. New horizons thus never govern a write of their own epoch,
   // and replicas can pass them to their stores between epochs.
   void complete_epoch() {
-    if (is_record_due_) append_record();
+    if (is_record_due_ || is_scope_requested()) append_record();
   }
 
   // Returns how long ago this leader, or one before it in the ring, last got a write without a request time.
   std::optional<Duration> get_untimed_write_age() const;
 
  private:
+  bool is_scope_requested() const { return !check_.requested_scope.plain_prefixes.empty(); }
   void record_untimed_write(Time time);
   void send_update();
   void request_record();
@@ -51,6 +52,9 @@ class RetentionKeeper {
   RetentionRecord record_;
   bool is_record_due_ = false;
   Time last_advance_time_;
+  Time next_advance_time_ = Time::min();
+  // The highest trusted clock of another shard.
+  uint64_t peer_trusted_clock_ = 0;
   Time next_update_time_ = Time::min();
   std::optional<Time> untimed_write_time_;
 };

@@ -34,18 +34,29 @@ bool adopt_settings(const RetentionSettings& settings, uint64_t time_of_day, Ret
   return record.settings != previous;
 }
 
-void advance_horizons(uint64_t time_of_day, Duration elapsed_time, RetentionRecord& record) {
+void advance_horizons(uint64_t time_of_day, Duration elapsed_time, RetentionRecord& record,
+                      uint64_t peer_trusted_clock) {
   uint64_t& clock = record.trusted_clock;
-  clock = std::clamp<uint64_t>(time_of_day, clock, clock + kMaxSpeedFactor * elapsed_time.count());
+  clock = std::clamp<uint64_t>(time_of_day, clock,
+                               std::max(clock + kMaxSpeedFactor * elapsed_time.count(), peer_trusted_clock));
   const RetentionPolicy& policy = record.settings.policy;
   raise_horizon(clock, policy.request_id_duration_us, record.horizons.request_ids);
   // Results normally leave with their rows, but an erasure cannot wait for the rows of requests from the
   // future.
-  const bool is_erasing = record.settings.erasure_clock > record.horizons.purge.get_erasure_clock();
-  raise_horizon(clock, is_erasing ? policy.get_effective_result_duration() : policy.result_duration_us,
-                record.horizons.results);
-  for (const auto& [prefix, duration_us] : policy.history)
-    raise_horizon(clock, duration_us, record.horizons.get_history_horizon(prefix));
+  if (const uint64_t erasure_clock = record.settings.erasure_clock;
+      erasure_clock > record.horizons.purge.get_erasure_clock()) {
+    const uint64_t duration_us = policy.get_effective_result_duration();
+    raise_horizon(std::max(clock, std::min(time_of_day, erasure_clock + duration_us + 1)), duration_us,
+                  record.horizons.results);
+  }
+  raise_horizon(clock, policy.result_duration_us, record.horizons.results);
+  std::vector<std::string> history_prefixes;
+  for (const HistoryPolicy& history : policy.history) {
+    if (record.horizons.history_scope.find_conflict(history) != nullptr) continue;
+    history_prefixes.push_back(history.prefix);
+    raise_horizon(clock, history.duration_us, record.horizons.get_history_horizon(history.prefix));
+  }
+  record.horizons.history_scope.history_prefixes = std::move(history_prefixes);
 }
 
 std::optional<Duration> get_advance_interval(const RetentionPolicy& policy) {

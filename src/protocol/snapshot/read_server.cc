@@ -365,7 +365,8 @@ void ReadServer::finish_page(Read& read, const VersionedResult& result) {
   PageAnswer answer{.next_cursor = cursor,
                     .entries = page.entries,
                     .integer_count = page.integer_count,
-                    .bytes_count = page.non_integer_count};
+                    .bytes_count = page.non_integer_count,
+                    .history_scope = read.shard.state.get_retention().horizons.history_scope};
   answer.set_sum(page.sum);
   const std::string results = encode(answer);
   finish_read(read, {.outcome = Outcome::kSnapshot, .results = results});

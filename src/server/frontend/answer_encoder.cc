@@ -10,7 +10,7 @@ namespace {
 // The enums of the API list their values in the order of the model's, which lacks INVALID.
 static_assert(v1::ID_CONFLICT == static_cast<int>(Outcome::kIdConflict) + 1);
 static_assert(v1::EXPIRED == static_cast<int>(Outcome::kLast) + 2);
-static_assert(v1::DIVISION_BY_ZERO == static_cast<int>(RejectReason::kLast));
+static_assert(v1::RESERVED_ITEM == static_cast<int>(RejectReason::kLast));
 static_assert(v1::Cause_MAX == static_cast<int>(Cause::kLast));
 static_assert(v1::UNAVAILABLE == static_cast<int>(AbortReason::kLast));
 
@@ -81,6 +81,7 @@ void AnswerEncoder::put_page(auto& fields) const {
       row_fields.put_bytes(v1::Page::Row::kPartitionFieldNumber, row.partition);
       row_fields.put_bytes(v1::Page::Row::kItemFieldNumber, row.item);
       put_value<v1::Page::Row>(row_fields, row.value);
+      row_fields.put_nonzero(v1::Page::Row::kIsHistoryFieldNumber, page_.history_scope.is_history(row.item));
     });
   }
 }

@@ -32,7 +32,9 @@ constexpr uint32_t kValueFieldMask =
     make_field_mask(Message::kBytesValueFieldNumber) | make_field_mask(Message::kIntegerValueFieldNumber);
 
 uint32_t get_allowed_field_mask(const Operation& operation) {
-  if (operation.has_value()) return kValueFieldMask;
+  if (operation.has_value())
+    return kValueFieldMask |
+           make_field_mask(Message::kIsHistoryFieldNumber, operation.kind == OperationKind::kPut);
   if (operation.kind == OperationKind::kAdd) {
     return make_field_mask(Message::kAmountFieldNumber) | make_field_mask(Message::kMinFieldNumber) |
            make_field_mask(Message::kMaxFieldNumber) | make_field_mask(Message::kMustExistFieldNumber);
@@ -60,7 +62,8 @@ uint32_t get_optional_field_mask(const Operation& operation, const OperationOutl
          make_field_mask(Message::kMustExistFieldNumber, operation.must_exist) |
          make_field_mask(Message::kEndItemFieldNumber, !operation.end_item.empty()) |
          make_field_mask(Message::kLimitFieldNumber, operation.limit != 0) |
-         make_field_mask(Message::kReverseFieldNumber, operation.is_reverse);
+         make_field_mask(Message::kReverseFieldNumber, operation.is_reverse) |
+         make_field_mask(Message::kIsHistoryFieldNumber, operation.is_history);
 }
 
 // Stores the current field of `fields`. Returns false if it is unknown.
@@ -106,6 +109,9 @@ bool store_operation_field(const FieldReader& fields, Operation& operation, Oper
       return true;
     case make_varint_key(Message::kReverseFieldNumber):
       operation.is_reverse = fields.get_unsigned() != 0;
+      return true;
+    case make_varint_key(Message::kIsHistoryFieldNumber):
+      operation.is_history = fields.get_unsigned() != 0;
       return true;
     case make_bytes_key(Message::kExpectedEntriesFieldNumber):
       outline.field_mask |= make_field_mask(Message::kExpectedEntriesFieldNumber);

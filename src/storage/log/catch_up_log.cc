@@ -48,6 +48,17 @@ void CatchUpLog::add_lease(ShardId shard, EpochIndex first_index, Clock::time_po
   demands_[shard].leases[first_index] = expiry_time;
 }
 
+bool CatchUpLog::has_lagging_copy() const {
+  const std::map<ShardId, ReadableRange> ranges = list_readable_ranges(files_.list_extents());
+  const std::lock_guard lock(demand_mutex_);
+  return std::ranges::any_of(demands_, [&](const auto& entry) {
+    const auto range = ranges.find(entry.first);
+    const EpochIndex index = entry.second.copy_index;
+    return range != ranges.end() && index >= range->second.first_index &&
+           index <= range->second.checkpoint_index;
+  });
+}
+
 void CatchUpLog::start_purge() {
   const std::scoped_lock lock(index_mutex_, demand_mutex_);
   for (const auto& [shard, log] : index_.shards)
@@ -63,12 +74,17 @@ bool CatchUpLog::has_purged_epochs() const {
   });
 }
 
-std::map<ShardId, CatchUpLog::ReadableRange> CatchUpLog::list_readable_ranges() const {
+std::map<ShardId, CatchUpLog::ReadableRange> CatchUpLog::list_readable_ranges(
+    const std::map<ShardId, CatchUpFiles::Extent>& extents) const {
   const std::lock_guard lock(index_mutex_);
   std::map<ShardId, ReadableRange> ranges;
   for (const auto& [shard, log] : index_.shards) {
-    if (log.checkpoint_index > 0)
-      ranges[shard] = {log.snapshot_index + 1, log.get_first_index(), log.checkpoint_index};
+    if (log.checkpoint_index == 0) continue;
+    const auto extent = extents.find(shard);
+    const EpochIndex first_index =
+        extent != extents.end() ? extent->second.first_index : log.get_first_index();
+    ranges[shard] = {std::max(log.snapshot_index + 1, first_index), log.get_first_index(),
+                     log.checkpoint_index};
   }
   return ranges;
 }
@@ -85,20 +101,18 @@ CatchUpLog::NeededIndexes CatchUpLog::remove_unneeded_files(const Limits& limits
   const std::lock_guard change_lock(change_mutex_);
   const std::map<ShardId, CatchUpFiles::Extent> extents = files_.list_extents();
   std::map<ShardId, Demand> demands = list_demands();
-  const std::map<ShardId, ReadableRange> ranges = list_readable_ranges();
+  const std::map<ShardId, ReadableRange> ranges = list_readable_ranges(extents);
   NeededIndexes needed_indexes;
   for (const auto& [shard, range] : ranges) {
     const auto extent = extents.find(shard);
     const bool has_files = extent != extents.end();
-    const EpochIndex min_index =
-        std::max(range.first_index, has_files ? extent->second.first_index : range.first_segment_index);
     const Demand& demand = demands[shard];
     const bool serves_copy =
-        demand.copy_index >= min_index && limits.awaiting_bytes > 0 &&
+        demand.copy_index >= range.first_index && limits.awaiting_bytes > 0 &&
         (has_files ? extent->second.first_index : demand.copy_index) > demand.purged_index &&
         (!has_files || extent->second.byte_count <= limits.get_snapshot_bytes(shard));
     const EpochIndex index =
-        std::min(demand.find_leased_index(min_index), serves_copy ? demand.copy_index : UINT64_MAX);
+        std::min(demand.find_leased_index(range.first_index), serves_copy ? demand.copy_index : UINT64_MAX);
     if (index <= range.checkpoint_index && limits.leased_bytes > 0) needed_indexes[shard] = index;
   }
   bool has_removed_file = false;

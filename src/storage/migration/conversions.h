@@ -10,6 +10,7 @@
 #include "model/topology.h"
 #include "ports/log.h"
 #include "protocol/records/epoch_format.h"
+#include "protocol/records/records.h"
 #include "storage/migration/legacy/protocol_state.h"
 #include "storage/migration/legacy/table_reader.h"
 
@@ -28,6 +29,8 @@ std::optional<std::string> convert_record(std::string_view record);
 
 // Replication: convert_replication.cc.
 
+// Returns the record that starts the first epoch. Old rows do not tell which operation wrote them.
+RetentionRecord make_initial_retention();
 // The caller sets the fields that describe the encoding of the body.
 EpochHeader convert_epoch_header(const legacy::EpochHeader& header, const Topology& topology, ShardId shard);
 // Returns the metadata of a Checkpoint, or none if an open record is malformed. Converted epochs are not

@@ -4,6 +4,8 @@
 
 namespace tideline {
 
+RetentionRecord make_initial_retention() { return {.horizons = {.history_scope = {.plain_prefixes = {""}}}}; }
+
 EpochHeader convert_epoch_header(const legacy::EpochHeader& header, const Topology& /*topology*/,
                                  ShardId /*shard*/) {
   return {.previous_term = header.previous_term,
@@ -14,7 +16,8 @@ EpochHeader convert_epoch_header(const legacy::EpochHeader& header, const Topolo
 std::optional<std::string> convert_checkpoint(const legacy::CheckpointMetadata& metadata,
                                               const Topology& /*topology*/, ShardId /*shard*/) {
   // The fields of LogState::encode_state.
-  std::string log_state = encode(metadata.next_record_id, metadata.clock, EpochDecoder().encode_state());
+  std::string log_state = encode(metadata.next_record_id, metadata.clock, EpochDecoder().encode_state(),
+                                 LogState::kSectionMarker, make_initial_retention());
   for (const legacy::OpenRecord& entry : metadata.open_records) {
     const std::optional<std::string> record = convert_record(entry.record);
     const std::optional<std::string> prepare =

@@ -14,8 +14,10 @@ constexpr size_t kFrameBytes = size_t{4} << 20;
 constexpr size_t kSegmentBytes = size_t{32} << 20;
 
 // Returns none if a record is malformed.
-std::optional<std::string> convert_payload(EpochHeader header, std::string_view old_records) {
+std::optional<std::string> convert_payload(EpochIndex index, EpochHeader header,
+                                           std::string_view old_records) {
   std::string body;
+  if (index == 1) append_delimited(body, RetentionRecord::kKind, make_initial_retention());
   for (Decoder decoder(old_records); !decoder.is_empty();) {
     std::string_view old_record;
     const std::optional<std::string> record =
@@ -102,7 +104,7 @@ std::deque<Epoch> convert_epochs(std::deque<legacy::Epoch> epochs, const legacy:
     const std::optional<std::string_view> records =
         unpacker.decode_body(decoder.get_remainder(), header.expanded_size, header.packing_number);
     if (!records) return std::nullopt;
-    return convert_payload(convert_epoch_header(header, topology, shard), *records);
+    return convert_payload(epoch.position.index, convert_epoch_header(header, topology, shard), *records);
   };
   std::deque<Epoch> converted;
   for (; !epochs.empty(); epochs.pop_front()) {
