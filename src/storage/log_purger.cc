@@ -19,13 +19,20 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_
   deletion_time_ = log.has_deleted_epochs(stores.list_shards()) ? std::optional(deletion_time_.value_or(now))
                                                                 : std::nullopt;
   needs_round |= deletion_time_ && now - *deletion_time_ >= kDeletionGracePeriodCount * grace_period_;
-  due_time_ = needs_round && !round_ ? std::optional(due_time_.value_or(now)) : std::nullopt;
-  if (!due_time_ || (now - *due_time_ < kOutageGracePeriodCount * grace_period_ && log.has_lagging_copy()))
-    return;
-  due_time_.reset();
+  if (!needs_round || round_) return postponement_.reset();
+  if (awaits_absent_copy(log, now)) return;
+  postponement_.reset();
   deletion_time_.reset();
   log.start_purge();
   round_ = {std::move(scopes), now + grace_period_};
+}
+
+bool LogPurger::awaits_absent_copy(const NodeLog& log, Clock::time_point now) {
+  const CatchUpLog::NeededIndexes copies = log.list_lagging_copies();
+  if (!postponement_) postponement_ = {now, copies};
+  const CatchUpLog::NeededIndexes previous_copies = std::exchange(postponement_->lagging_copies, copies);
+  return now - postponement_->start_time < kOutageGracePeriodCount * grace_period_ &&
+         std::ranges::find_first_of(copies, previous_copies) != copies.end();
 }
 
 }  // namespace tideline

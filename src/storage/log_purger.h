@@ -28,6 +28,16 @@ class LogPurger {
     Clock::time_point removal_time;
   };
 
+  // A round that is due, but has not started.
+  struct Postponement {
+    Clock::time_point start_time;
+    // Those of the previous call.
+    CatchUpLog::NeededIndexes lagging_copies;
+  };
+
+  // True while a copy lacks epochs that a round would remove, and does not advance.
+  bool awaits_absent_copy(const NodeLog& log, Clock::time_point now);
+
   // Under load, the log recycles the segments of a deleted replica by itself within this many grace periods.
   static constexpr int kDeletionGracePeriodCount = 20;
   // A round would force a node that is down to copy whole shards, and no purge is complete before that node
@@ -37,8 +47,7 @@ class LogPurger {
   const Clock::duration grace_period_;
   // Since then, the log has had epochs of deleted replicas.
   std::optional<Clock::time_point> deletion_time_;
-  // Since then, a round has been due.
-  std::optional<Clock::time_point> due_time_;
+  std::optional<Postponement> postponement_;
   std::optional<Round> round_;
   // Those of the last complete round.
   Scopes purged_scopes_;

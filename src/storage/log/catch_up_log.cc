@@ -48,15 +48,16 @@ void CatchUpLog::add_lease(ShardId shard, EpochIndex first_index, Clock::time_po
   demands_[shard].leases[first_index] = expiry_time;
 }
 
-bool CatchUpLog::has_lagging_copy() const {
+CatchUpLog::NeededIndexes CatchUpLog::list_lagging_copies() const {
   const std::map<ShardId, ReadableRange> ranges = list_readable_ranges(files_.list_extents());
   const std::lock_guard lock(demand_mutex_);
-  return std::ranges::any_of(demands_, [&](const auto& entry) {
-    const auto range = ranges.find(entry.first);
-    const EpochIndex index = entry.second.copy_index;
-    return range != ranges.end() && index >= range->second.first_index &&
-           index <= range->second.checkpoint_index;
-  });
+  NeededIndexes copy_indexes;
+  for (const auto& [shard, range] : ranges) {
+    const auto demand = demands_.find(shard);
+    const EpochIndex index = demand != demands_.end() ? demand->second.copy_index : 0;
+    if (index >= range.first_index && index <= range.checkpoint_index) copy_indexes[shard] = index;
+  }
+  return copy_indexes;
 }
 
 void CatchUpLog::start_purge() {

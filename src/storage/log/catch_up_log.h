@@ -35,8 +35,8 @@ class CatchUpLog {
   void add_lease(ShardId shard, EpochIndex first_index, Clock::time_point expiry_time);
   uint64_t get_file_bytes() const { return files_.get_total_bytes(); }
 
-  // True if a copy lacks a checkpointed epoch that this log still has.
-  bool has_lagging_copy() const;
+  // Returns the copy index of each shard of which a copy lacks a checkpointed epoch that this log still has.
+  NeededIndexes list_lagging_copies() const;
   // From now on, only leases keep the epochs that the log has at present.
   void start_purge();
   // True while a file has one of those epochs.

@@ -110,7 +110,7 @@ class NodeLog {
   void set_catch_up_index(ShardId shard, EpochIndex first_index) {
     catch_up_log_->set_copy_index(shard, first_index);
   }
-  bool has_lagging_copy() const { return catch_up_log_->has_lagging_copy(); }
+  CatchUpLog::NeededIndexes list_lagging_copies() const { return catch_up_log_->list_lagging_copies(); }
   // Starts to recycle the segments that are no longer needed.
   void start_retirement();
   // Starts to end the current segment, and recycles no file until the purge is finished.
