@@ -28,7 +28,9 @@ def get_key(row):
 
 
 def parse_export(text):
-    return {get_key(row): row for row in parse_lines(text)[1:-1]}
+    """Return the rows by their keys, without the mark of history, which the feed lacks."""
+    rows = parse_lines(text)[1:-1]
+    return {get_key(row): {name: row[name] for name in row if name != "history"} for row in rows}
 
 
 def apply_transactions(rows, transactions):
