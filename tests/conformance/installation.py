@@ -18,10 +18,10 @@ class Installation:
         self.directory = directory
         self.environment = dict(os.environ)
 
-    def run_program(self, *command, directory=None):
-        # Compilers must not delay the real-time tests of other suites.
+    def run_program(self, *command, directory=None, niceness=10):
+        """The default niceness keeps compilers from delaying the real-time tests of other suites."""
         process = subprocess.run(
-            ["nice", *command],
+            ["nice", f"--adjustment={niceness}", *command],
             cwd=directory or self.directory,
             env=self.environment,
             capture_output=True,

@@ -15,7 +15,7 @@ def test_unit_tests(installation):
 
 
 def test_example_of_the_manual(installation, cluster):
-    output = installation.run_program(*installation.build_manual_example(), *cluster.endpoints)
+    output = installation.run_program(*installation.build_manual_example(), *cluster.endpoints, niceness=0)
     assert output == BLOCKS[f"{installation.main_file}-output"]
 
 
@@ -61,5 +61,7 @@ def test_node_stub_client_of_the_manual(installation, cluster):
     ]
     command = ["env", *variables, "node", "--eval", BLOCKS["stub-client.js"]]
     # The example makes one send.
-    wait_until(lambda: installation.run_program(*command, directory=SOURCE_DIRECTORY) == "COMMITTED\n")
+    wait_until(
+        lambda: installation.run_program(*command, directory=SOURCE_DIRECTORY, niceness=0) == "COMMITTED\n"
+    )
     assert cluster.run_command("lookup", "erin", "order10001") == "committed\n"
