@@ -107,19 +107,23 @@ TEST_F(NodeOperationTest, NodeLeadsAndStopsWhileItsLogIsAFullPipe) {
 
 TEST_F(NodeOperationTest, LeaderWithBlockedTableReadsHandsOverAndReportsIt) {
   start_cluster();
-  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 100)), is_committed());
-  // The bulk data moves the row to a table, and the restart empties the cache.
+  // The later rows move the first one to a table, and the restart empties the cache. The row is stamped,
+  // because a node keeps its tables of balances in memory.
   write_bulk_data(kVirginia, "virginia/bulk", 8 * kMinLogRetentionBytes);
+  const client::Row row =
+      execute_at(kVirginia, client::Transaction().scan("virginia/bulk", {.limit = 1})).get_rows(0).at(0);
   cluster_->stop_node(kVirginia);
   heal_cluster();
   const NodeConfig& node = cluster_->get_config().nodes[kVirginia];
   ASSERT_TRUE(is_serving(node));
 
   inject_disk_fault(kVirginia, DiskFault::kBlockedTableReads);
-  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 100);
-  wait_for_new_leader(find_shard("virginia/alice"), kVirginia);
+  // Unlike a scan of the load, this read stays pending in virginia after the handover.
+  EXPECT_TRUE(execute_at(kVirginia, client::Transaction().get("virginia/bulk", row.item)).get_value(0) ==
+              row.value);
+  wait_for_new_leader(find_shard("virginia/bulk"), kVirginia);
   wait_until("the health check of virginia fails", [&] { return !is_serving(node); });
-  // A slow sync of the real disk briefly impairs any node, and its cause takes precedence.
+  // The log may stall briefly too, and that cause takes precedence.
   wait_for_match(
       "the status reports the reads", [&] { return admin_->collect_status().list_problems(); },
       testing::IsSupersetOf({"node virginia-1 is not serving: it is impaired and leads no shard",
