@@ -29,13 +29,17 @@ void FairQueue::push_send(const FlowId& id, uint32_t cost, std::string_view mess
   flow.sends.push_back({now, cost, std::string(message)});
   flow.byte_count += flow.sends.back().get_memory_bytes();
   byte_count_ += flow.sends.back().get_memory_bytes();
+  groups_[flow.id.is_taken_over].queued_cost += cost;
   ++send_count_;
   if (flow.sends.size() == 1) add_waiting_flow(flow);
 }
 
 Cause FairQueue::admit_send(Flow& flow, size_t byte_count, Time now) const {
   if (flow.sends.empty() && byte_count <= kGuaranteedFlowBytes) return Cause::kNone;
-  if (!flow.sends.empty()) {
+  // If the refusals left less than a budget, the next iteration would have spare time and end the overload.
+  const bool needs_sends = flow.delay_cause == Cause::kWorkerQueue &&
+                           groups_[flow.id.is_taken_over].queued_cost < limits_.cost_per_iteration;
+  if (!flow.sends.empty() && !needs_sends) {
     const Time arrival = flow.sends.front().arrival;
     // A pause of the worker since last_iteration_ is no evidence that the flow exceeds its share.
     const Duration delay = last_iteration_ - arrival;
@@ -165,6 +169,7 @@ void FairQueue::schedule_first_send(Flow& flow) {
 void FairQueue::release_send(Flow& flow, const WaitingSend& send) {
   flow.byte_count -= send.get_memory_bytes();
   byte_count_ -= send.get_memory_bytes();
+  groups_[flow.id.is_taken_over].queued_cost -= send.cost;
   --send_count_;
 }
 

@@ -42,7 +42,8 @@ struct FairQueueLimits {
   uint32_t home_weight = 7;
   // A flow's new sends are refused while its oldest one has waited longer than burst_delay. For
   // overload_hold_time after each refusal, or until the worker has spare time, overload_delay applies
-  // instead. So a burst passes, but an overload leaves no long queue.
+  // instead. So a burst passes, but an overload leaves no long queue. A flow that waits only for the worker
+  // has no send refused while the queue holds less than cost_per_iteration.
   Duration burst_delay = std::chrono::milliseconds(100);
   Duration overload_delay = std::chrono::milliseconds(5);
   Duration overload_hold_time = std::chrono::milliseconds(50);
@@ -121,6 +122,8 @@ class FairQueue {
     // The number of flows with sends per client, and the number of such clients per gateway. None is 0.
     absl::flat_hash_map<std::pair<NodeId, ClientId>, uint32_t> flow_counts;
     absl::flat_hash_map<NodeId, uint32_t> client_counts;
+    // The sum over the waiting sends.
+    uint64_t queued_cost = 0;
     // Since when no two iterations in a row have lacked the budget for the group, and when that had last been
     // so for overload_delay.
     Time spare_time_start = Time::max();

@@ -162,6 +162,21 @@ TEST_F(FairQueueTest, GrowingQueueIsABacklogOnlyAfterAnOutage) {
   EXPECT_LT(queue_.get_send_count(), 20);
 }
 
+TEST_F(FairQueueTest, OverloadWithLongIterationsKeepsAShortQueueAndSpendsEveryBudget) {
+  // Each iteration exceeds overload_delay, and 2.3 budgets arrive during it.
+  const auto offer_sends = [&] {
+    push_sends(23, {}, 120, "send");
+    run_iteration(8ms);
+  };
+  for (int count = 0; count < 100; ++count) offer_sends();
+  started_.clear();
+  for (int count = 0; count < 200; ++count) {
+    offer_sends();
+    ASSERT_LE(queue_.get_send_count(), 23) << "after iteration " << count;
+  }
+  EXPECT_EQ(count_started("send"), 200 * 10);
+}
+
 TEST_F(FairQueueTest, SecondIterationPerTickStillCountsAsSpareTime) {
   push_sends(3, {}, 1200, "burst");
   run_iteration(101ms);
