@@ -8,6 +8,7 @@
 #include "protocol/durability/publisher.h"
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
+#include "protocol/messaging/packet_router.h"
 #include "protocol/replica.h"
 #include "protocol/replica_schedule.h"
 #include "protocol/replication/arbiters.h"
@@ -123,6 +124,13 @@ class Worker::State {
             *shard));
       }
     }
+  }
+
+  void receive_input(const WorkerInput& input) {
+    services.commit.record_stamp(input.stamp_clock);
+    for (const auto& [sender, packet] : input.packets) receive_packet(sender, packet);
+    record_publications(input.publications);
+    services.tracker.record_watermarks(input.watermarks, replicas_by_shard_.size());
   }
 
   void submit_transaction(ClientTag tag, ClientId client, ShardId start_shard, std::string_view transaction) {
@@ -348,13 +356,17 @@ class Worker::State {
     return is_valid;
   }
 
-  bool route_message(NodeId /*sender*/, const Publications& publications) {
-    for (const auto& [position, slot] : publications.entries) {
-      if (!is_possible_shard(position.shard) || slot >= kVoterCount) return false;
+  void record_publications(std::span<const Publication> publications) {
+    for (const auto& [position, slot] : publications) {
       if (!is_shard(position.shard)) continue;
       services.tracker.record_publication(slot, position);
       schedule.record_stream_input(position.shard);
     }
+  }
+
+  bool route_message(NodeId /*sender*/, const Publications& publications) {
+    if (!publications.is_valid()) return false;
+    record_publications(publications.entries);
     return true;
   }
 
@@ -682,6 +694,8 @@ void Worker::record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_st
 void Worker::receive_packet(NodeId sender, std::string_view packet) {
   state_->receive_packet(sender, packet);
 }
+
+void Worker::receive_input(const WorkerInput& input) { state_->receive_input(input); }
 
 void Worker::set_topology(const Topology& topology) { state_->set_topology(topology); }
 

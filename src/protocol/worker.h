@@ -27,6 +27,7 @@ namespace tideline {
 
 class Replica;
 struct RetentionSettings;
+struct WorkerInput;
 
 class Worker {
  public:
@@ -52,8 +53,10 @@ class Worker {
   void set_disk_space(DiskSpace space);
   // See CatchUpSpace::record_usage. It applies to all workers of the node.
   void record_disk_usage(UsableDiskBytes usable_bytes, uint64_t largest_store_bytes);
-  // Every worker of a node receives every packet for that node, and picks its own messages.
+  // Ignores the messages of `packet` that are for the node's other workers.
   void receive_packet(NodeId sender, std::string_view packet);
+  // Receives this worker's part of the packets that a PacketRouter has divided.
+  void receive_input(const WorkerInput& input);
   // `topology` is a successor of the present one, and the node has saved it.
   void set_topology(const Topology& topology);
   // Adopts the limits of `options` that depend on the node's replica count. A leader keeps its own.

@@ -55,8 +55,7 @@ Packets take_packets(PacketBacklog& backlog, size_t expected_lost_count) {
   EXPECT_EQ(backlog.take_batches(batches), expected_lost_count);
   Packets packets;
   for (const SharedPacketBatch& batch : batches) {
-    for (const PacketBatch::Packet& packet : batch->packets)
-      packets.emplace_back(packet.sender, packet.bytes);
+    for (const ReceivedPacket& packet : batch->packets) packets.emplace_back(packet.sender, packet.bytes);
   }
   return packets;
 }

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/object_memory.h"
 #include "base/throw_on_error.h"
+#include "protocol/messaging/packet_router.h"
 #include "protocol/worker.h"
 #include "replay/traffic.h"
 #include "server/provisioning.h"
@@ -67,6 +68,22 @@ class LockstepLog final : public Log {
   LogSequence synced_sequence_;
 };
 
+// Adds the thread's CPU time during its lifetime to `total`, and has Callgrind count the instructions.
+class MeasuredScope {
+ public:
+  explicit MeasuredScope(std::chrono::nanoseconds& total) : total_(total) { CALLGRIND_TOGGLE_COLLECT; }
+  MeasuredScope(const MeasuredScope&) = delete;
+  MeasuredScope& operator=(const MeasuredScope&) = delete;
+  ~MeasuredScope() {
+    CALLGRIND_TOGGLE_COLLECT;
+    total_ += read_precise_cpu_time() - start_;
+  }
+
+ private:
+  std::chrono::nanoseconds& total_;
+  const std::chrono::nanoseconds start_ = read_precise_cpu_time();
+};
+
 }  // namespace
 
 class VirtualCluster::HostedWorker final : public WorkerHost {
@@ -86,13 +103,20 @@ class VirtualCluster::HostedWorker final : public WorkerHost {
     worker.reset();
   }
 
-  // Only this function is measured. A profile can be restricted to its name.
-  [[gnu::noinline]] void run_measured_iteration(Time now, std::span<const Packet> packets) {
+  // Only this function and the next are measured. A profile can be restricted to their names.
+  [[gnu::noinline]] RoutedPackets route_packets(PacketRouter& router, std::span<const Packet> packets) {
+    std::vector<ReceivedPacket> received_packets;
+    received_packets.reserve(packets.size());
+    for (const Packet& packet : packets) received_packets.push_back({packet.peer, packet.bytes});
+    const MeasuredScope measured_scope(cpu_time);
+    return router.route_packets(received_packets);
+  }
+
+  [[gnu::noinline]] void run_measured_iteration(Time now, const WorkerInput& input) {
     const ArenaScope arena_scope(arenas_);
-    const std::chrono::nanoseconds start = read_precise_cpu_time();
-    CALLGRIND_TOGGLE_COLLECT;
+    const MeasuredScope measured_scope(cpu_time);
     worker->set_time(now, (kInitialWallClock + now.time_since_epoch()).count(), now.time_since_epoch());
-    for (const Packet& packet : packets) worker->receive_packet(packet.peer, packet.bytes);
+    worker->receive_input(input);
     for (Decoder decoder(sends); !decoder.is_empty();) {
       uint64_t request = 0;
       ShardId start_shard = 0;
@@ -101,8 +125,6 @@ class VirtualCluster::HostedWorker final : public WorkerHost {
       worker->submit_transaction({request}, 1, start_shard, transaction);
     }
     worker->finish_iteration();
-    CALLGRIND_TOGGLE_COLLECT;
-    cpu_time += read_precise_cpu_time() - start;
     sends.clear();
   }
 
@@ -134,6 +156,7 @@ class VirtualCluster::HostedWorker final : public WorkerHost {
 struct VirtualCluster::Node {
   std::unique_ptr<NodeStorage> storage;
   std::vector<uint16_t> shard_workers;
+  std::optional<PacketRouter> packet_router;
   // `links` and `incoming_packets` are indexed by the peer.
   std::vector<LinkState> links;
   std::vector<std::deque<Packet>> incoming_packets;
@@ -156,6 +179,7 @@ VirtualCluster::VirtualCluster(const ClusterConfig& config)
     Node& node = *nodes_.emplace_back(std::make_unique<Node>());
     node.storage = *std::move(storage);
     node.shard_workers = topology_.assign_workers(id, worker_count);
+    node.packet_router.emplace(node.shard_workers, worker_count);
     node.incoming_packets.resize(config.nodes.size());
     for (const NodeConfig& peer : config.nodes) {
       const SiteId site = config.nodes[id].site;
@@ -208,7 +232,9 @@ void VirtualCluster::run_node(NodeId id) {
       packets.push_back(queue.front());
   }
   for (HostedWorker& worker : node.workers) worker.log.wait_for_sync();
-  for (HostedWorker& worker : node.workers) worker.run_measured_iteration(now_, packets);
+  const RoutedPackets routed = node.workers.front().route_packets(*node.packet_router, packets);
+  for (size_t index = 0; index < node.workers.size(); ++index)
+    node.workers[index].run_measured_iteration(now_, routed.get_input(index));
   for (HostedWorker& worker : node.workers) send_packets(id, worker);
   node.storage->request_log_sync(read_monotonic_clock() + 10s);
 }

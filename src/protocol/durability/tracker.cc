@@ -10,11 +10,6 @@ namespace {
 // A DurabilityWaiter and the first members of its subclass.
 constexpr size_t kWaiterPrefetchBytes = 4 * kCacheLineBytes;
 
-// A function object, so that the algorithms inline it.
-constexpr auto kIsEarlier = [](const Position& left, const Position& right) {
-  return left.term != right.term ? left.term < right.term : left.index < right.index;
-};
-
 }  // namespace
 
 std::optional<EpochIdentity> CutTable::find_last_epoch(Term earlier_term) const {
@@ -32,31 +27,38 @@ bool CutTable::contradicts_epoch(const EpochIdentity& epoch) const {
 }
 
 void DurabilityTracker::record_publication(VoterSlot slot, const Position& position) {
-  // The state leaves the cache between two ticks, and a new watermark touches most of its lines.
-  prefetch_object(&shards_[position.shard]);
-  auto& publications = shards_[position.shard].publications;
-  if (!kIsEarlier(publications[slot], position)) return;
-  publications[slot] = position;
-  if (is_planted(PlantedBug::confirm_on_one_copy)) record_watermark(position);
-  for (VoterSlot other = 0; other < kVoterCount; ++other) {
-    if (other == slot || publications[other].term != position.term) continue;
-    record_watermark({position.shard, position.term, std::min(position.index, publications[other].index)});
-  }
+  // The state leaves the cache between two ticks.
+  prefetch_memory(&shards_[position.shard]);
+  if (const std::optional<Position> watermark =
+          shards_[position.shard].publications.record_publication(slot, position))
+    record_watermark(*watermark);
 }
 
 void DurabilityTracker::record_watermark(const Position& position) {
   ShardState& state = shards_[position.shard];
   if (!kIsEarlier({position.shard, state.term, state.watermark}, position)) return;
-  if (position.term == state.term) {
-    release_buckets(state, state.watermark, position.index);
-  } else {
-    release_buckets(state);
-  }
-  state.term = position.term;
-  state.watermark = position.index;
   state.last_progress = now_;
-  if (state.term == state.final_table.term) state.final_watermark = state.watermark;
+  if (position.term == state.term)
+    return release_buckets(state, std::exchange(state.watermark, position.index), position.index);
+  release_buckets(state);
+  begin_term(state, position.term);
+  state.watermark = position.index;
   apply_announced_table(position.shard);
+}
+
+void DurabilityTracker::record_watermarks(std::span<const Position> positions, size_t shard_count) {
+  for (const Position& position : positions) {
+    if (position.shard < shard_count) prefetch_memory(&shards_[position.shard]);
+  }
+  for (const Position& position : positions) {
+    if (position.shard < shard_count) record_watermark(position);
+  }
+}
+
+void DurabilityTracker::begin_term(ShardState& state, Term term) {
+  if (state.term == state.final_table.term) state.final_watermark = state.watermark;
+  state.term = term;
+  state.watermark = 0;
 }
 
 void DurabilityTracker::compare_watermark(ShardId shard, const EpochIdentity& watermark) {
@@ -82,10 +84,7 @@ void DurabilityTracker::record_cut_table(ShardId shard, CutTable table, bool is_
   // The table of a later term must not be replaced: its leader announces it only once.
   if (table.term < std::max(state.term, state.announced_table.term) || table.term <= state.final_table.term)
     return;
-  if (is_final && table.term > state.term) {
-    state.term = table.term;
-    state.watermark = 0;
-  }
+  if (is_final && table.term > state.term) begin_term(state, table.term);
   state.announced_table = std::move(table);
   apply_announced_table(shard);
 }
@@ -98,7 +97,6 @@ void DurabilityTracker::apply_announced_table(ShardId shard) {
     contradicted_shard_ = shard;
     return;
   }
-  state.final_watermark = state.watermark;
   state.final_table = std::exchange(state.announced_table, {});
   ++table_count_;
 }
@@ -173,8 +171,9 @@ EpochIndex DurabilityTracker::get_watermark(ShardId shard, Term term) const {
 }
 
 Position DurabilityTracker::get_last_publication(ShardId shard) const {
-  const auto& publications = shards_[shard].publications;
-  return *std::max_element(publications.begin(), publications.end(), kIsEarlier);
+  const ShardState& state = shards_[shard];
+  return std::max(state.publications.get_highest_position(), {shard, state.term, state.watermark},
+                  kIsEarlier);
 }
 
 bool DurabilityTracker::is_missing_cut_table(ShardId shard) const {

@@ -2,13 +2,14 @@
 // lost. Every worker has its own tracker, and all reach the same results without coordination.
 #pragma once
 
-#include <array>
 #include <bitset>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "base/time.h"
 #include "protocol/durability/dependency_vector.h"
+#include "protocol/durability/publication_set.h"
 #include "protocol/intrusive_list.h"
 #include "protocol/records/term_history.h"
 #include "protocol/status.h"
@@ -53,8 +54,10 @@ class DurabilityTracker {
 
   // The voter in `slot` has synced `position`, which is in its current term.
   void record_publication(VoterSlot slot, const Position& position);
-  // A leader reports that `position` is durable.
+  // A leader or the node's PacketRouter reports that `position` is durable.
   void record_watermark(const Position& position);
+  // Ignores the shards from `shard_count` on.
+  void record_watermarks(std::span<const Position> positions, size_t shard_count);
   // A table takes effect once an epoch of its term is known to be durable, which `is_final` asserts.
   void record_cut_table(ShardId shard, CutTable table, bool is_final);
 
@@ -83,7 +86,7 @@ class DurabilityTracker {
   // Returns the highest index of `term` that is known to be durable through its watermark, or 0.
   EpochIndex get_watermark(ShardId shard, Term term) const;
   LogEnd get_durable_end(ShardId shard) const { return {shards_[shard].term, shards_[shard].watermark}; }
-  // Returns the highest position that any replica has published.
+  // Returns the highest position that any replica is known to have synced.
   Position get_last_publication(ShardId shard) const;
   const CutTable& get_final_table(ShardId shard) const { return shards_[shard].final_table; }
   // Returns when the watermark of `shard` last advanced, or something began to wait for it.
@@ -106,24 +109,26 @@ class DurabilityTracker {
     absl::InlinedVector<const DurabilityWaiter*, 5> addresses;
   };
 
-  struct ShardState {
+  // A new watermark that nothing waits for touches only the first cache line.
+  struct alignas(64) ShardState {
     // The highest term with a durable epoch, and that term's watermark.
     Term term = 0;
     EpochIndex watermark = 0;
-    std::array<Position, kVoterCount> publications;
-    CutTable final_table;
-    // The watermark of final_table.term.
-    EpochIndex final_watermark = 0;
-    CutTable announced_table;
+    // When the watermark last advanced, or something began to wait for it.
+    Time last_progress;
     // A timing wheel: a position's bucket is its index modulo kBucketCount. It is allocated at its first use.
     std::bitset<kBucketCount> used_buckets;
     std::vector<Bucket> buckets;
     Position last_awaited;
-    // When the watermark last advanced, or something began to wait for it.
-    Time last_progress;
+    PublicationSet publications;
+    CutTable final_table;
+    // The last watermark of final_table.term, once `term` is higher.
+    EpochIndex final_watermark = 0;
+    CutTable announced_table;
   };
 
   static Durability classify_other_term(const ShardState& state, const Position& position);
+  static void begin_term(ShardState& state, Term term);
   void apply_announced_table(ShardId shard);
   // Makes the waiters of the indexes in (`begin`, `end`] ready.
   void release_buckets(ShardState& state, EpochIndex begin = 0, EpochIndex end = kBucketCount);

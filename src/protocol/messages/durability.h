@@ -8,16 +8,16 @@
 
 namespace tideline {
 
-struct Publication {
-  Position position;
-  // Membership::find_publishing_slot at that position.
-  VoterSlot slot = 0;
-  TIDELINE_FIELDS(position, slot)
-};
-
 // The sender has synced these positions, each in its replica's current term.
 struct Publications {
   static constexpr MessageSchema kSchema{16, Route::kAllWorkers, Lane::kControl, Relay::kNever, kVersion5};
+
+  // The sender's topology may have shards that the receiver has yet to learn of.
+  bool is_valid() const {
+    return std::ranges::all_of(entries, [](const Publication& entry) {
+      return entry.position.shard < kMaxShardCount && entry.slot < kVoterCount;
+    });
+  }
 
   absl::InlinedVector<Publication, 32> entries;
   TIDELINE_FIELDS(entries)

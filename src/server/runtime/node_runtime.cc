@@ -106,6 +106,7 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       options_(limit_server_options(config_, std::move(options))),
       topology_(config_.make_topology()),
       shard_workers_(topology_.assign_workers(options_.node, get_node_config().resources.worker_threads)),
+      packet_router_(shard_workers_, get_node_config().resources.worker_threads, options_.versions),
       buffer_pool_(options_.limits.node_buffer_bytes),
       large_request_pool_(options_.limits.large_request_bytes, kMaxShardCount),
       queued_result_limit_(options_.limits.node_buffer_bytes),
@@ -255,9 +256,11 @@ void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology
   if (topology->nodes[options_.node].membership > NodeMembership::kActive) options_.on_removal();
 }
 
-void NodeRuntime::send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) {
+void NodeRuntime::route_packets(const std::shared_ptr<PacketBatch>& batch,
+                                std::optional<uint16_t> sender_index) {
+  if (workers_.size() > 1) batch->routed_packets = packet_router_.route_packets(batch->packets);
   for (size_t index = 0; index < workers_.size(); ++index) {
-    if (index != sender_index) workers_[index]->post_packets(batch);
+    if (index != sender_index && !batch->get_input(index).is_empty()) workers_[index]->post_packets(batch);
   }
 }
 
@@ -304,10 +307,6 @@ void NodeRuntime::update_links(std::span<const LinkState> links, const ClusterCl
       worker.set_links(links, clock);
     });
   }
-}
-
-void NodeRuntime::deliver_packets(const SharedPacketBatch& batch) {
-  for (const auto& driver : workers_) driver->post_packets(batch);
 }
 
 }  // namespace tideline

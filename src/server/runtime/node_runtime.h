@@ -77,11 +77,15 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   // Returns false at the deadline.
   bool wait_until_drained(Time deadline);
   void wake_frontends();
+  // Posts `batch` to the workers that it has something for, except the one at `sender_index`.
+  void route_packets(const std::shared_ptr<PacketBatch>& batch, std::optional<uint16_t> sender_index);
 
   void send_to_peers(std::vector<OutgoingFrame>& packets, StatePacket state) override {
     exchange_->send_packets(packets, std::move(state));
   }
-  void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) override;
+  void send_to_other_workers(uint16_t sender_index, const std::shared_ptr<PacketBatch>& batch) override {
+    route_packets(batch, sender_index);
+  }
   void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) override;
   absl::Status save_cluster_version(ClusterVersion version) override {
     return topology_cache_.save_cluster_version(version);
@@ -96,7 +100,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   // Counts this start in the node record.
   void save_start_count();
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
-  void deliver_packets(const SharedPacketBatch& batch) override;
+  void deliver_packets(const std::shared_ptr<PacketBatch>& batch) override {
+    route_packets(batch, std::nullopt);
+  }
   Time run_iteration(size_t worker_index) override { return workers_[worker_index]->run_iteration(); }
   void flush_log(Time next_deadline) override { storage_->request_log_sync(next_deadline); }
   void flush_packets(bool may_send) override { exchange_->flush_packets(may_send); }
@@ -107,6 +113,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const Time start_time_ = read_monotonic_clock();
   // Indexed by ShardId.
   const std::vector<uint16_t> shard_workers_;
+  PacketRouter packet_router_;
   MemoryPool buffer_pool_;
   MemoryPool large_request_pool_;
   QueuedResultLimit queued_result_limit_;

@@ -11,7 +11,8 @@ namespace {
 size_t get_memory_bytes(const PacketBatch& batch) {
   size_t byte_count = sizeof(batch) + batch.frames.capacity() * sizeof(IncomingFrame) +
                       batch.local_frames.capacity() * sizeof(OutgoingFrame) +
-                      batch.packets.capacity() * sizeof(PacketBatch::Packet);
+                      batch.packets.capacity() * sizeof(ReceivedPacket);
+  if (batch.routed_packets) byte_count += batch.routed_packets->get_memory_bytes();
   for (const IncomingFrame& frame : batch.frames) byte_count += frame.bytes.capacity();
   for (const OutgoingFrame& frame : batch.local_frames) byte_count += frame.get_size();
   return byte_count;
@@ -55,11 +56,11 @@ void PacketBacklog::expire_batch(const PacketBatch& batch) {
   if (batch.local_frames.empty()) {
     lost_packet_count_ += batch.packets.size();
   } else {
-    for (const PacketBatch::Packet& packet : batch.packets) copy_local_messages(packet);
+    for (const ReceivedPacket& packet : batch.packets) copy_local_messages(packet);
   }
 }
 
-void PacketBacklog::copy_local_messages(const PacketBatch::Packet& packet) {
+void PacketBacklog::copy_local_messages(const ReceivedPacket& packet) {
   local_frame_.receiver = packet.sender;
   for (Decoder messages(packet.bytes); !messages.is_empty();) {
     std::string_view message;

@@ -39,7 +39,7 @@ class PacketBacklog {
   };
 
   void expire_batch(const PacketBatch& batch);
-  void copy_local_messages(const PacketBatch::Packet& packet);
+  void copy_local_messages(const ReceivedPacket& packet);
 
   size_t limit_bytes_;
   Duration expiry_timeout_;

@@ -39,13 +39,22 @@ void submit_sends(Worker& worker, const SendBatch& batch) {
   worker.cancel_reads(requests);
 }
 
+void prefetch_start(std::span<const std::byte> bytes) {
+  prefetch_bytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchedPacketBytes));
+}
+
 // Other threads have written the batches. Each loop overlaps the cache misses of one level of pointers.
-void prefetch_packets(std::span<const SharedPacketBatch> batches) {
+void prefetch_packets(std::span<const SharedPacketBatch> batches, size_t worker_index) {
   for (const SharedPacketBatch& batch : batches) prefetch_object(batch.get());
-  for (const SharedPacketBatch& batch : batches) prefetch_object(batch->packets.data());
   for (const SharedPacketBatch& batch : batches) {
-    for (const PacketBatch::Packet& packet : batch->packets)
-      prefetch_bytes(packet.bytes.data(), std::min(packet.bytes.size(), kMaxPrefetchedPacketBytes));
+    const WorkerInput input = batch->get_input(worker_index);
+    prefetch_start(std::as_bytes(input.packets));
+    prefetch_start(std::as_bytes(input.publications));
+    prefetch_start(std::as_bytes(input.watermarks));
+  }
+  for (const SharedPacketBatch& batch : batches) {
+    for (const ReceivedPacket& packet : batch->get_input(worker_index).packets)
+      prefetch_start(std::as_bytes(std::span(packet.bytes)));
   }
 }
 
@@ -142,10 +151,9 @@ bool WorkerDriver::take_inputs() {
 }
 
 void WorkerDriver::apply_inputs(Worker& worker) {
-  prefetch_packets(packet_batches_);
+  prefetch_packets(packet_batches_, config_.worker_index);
   for (SharedPacketBatch& batch : packet_batches_) {
-    for (const PacketBatch::Packet& packet : batch->packets)
-      worker.receive_packet(packet.sender, packet.bytes);
+    worker.receive_input(batch->get_input(config_.worker_index));
     // The worker has copied what it keeps, so a backlog would otherwise be in memory twice.
     batch.reset();
   }

@@ -27,7 +27,7 @@ class WorkerOutputSink {
   // Takes the bodies of `packets`, whose headers are empty, and clears the vector. `state` may have no
   // receivers.
   virtual void send_to_peers(std::vector<OutgoingFrame>& packets, StatePacket state) = 0;
-  virtual void send_to_other_workers(uint16_t sender_index, SharedPacketBatch batch) = 0;
+  virtual void send_to_other_workers(uint16_t sender_index, const std::shared_ptr<PacketBatch>& batch) = 0;
   virtual void send_to_frontend(uint16_t frontend_index, AnswerBatch batch) = 0;
   // See WorkerHost::save_cluster_version.
   virtual absl::Status save_cluster_version(ClusterVersion version) = 0;

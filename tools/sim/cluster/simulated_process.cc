@@ -87,6 +87,7 @@ void SimulatedProcess::start_workers() {
   const ClusterSpec& spec = cluster_.spec;
   const uint16_t worker_count = spec.worker_counts[storage_.node];
   worker_indexes_ = topology_.assign_workers(storage_.node, worker_count);
+  packet_router_.emplace(worker_indexes_, worker_count);
   for (uint16_t index = 0; index < worker_count; ++index) {
     const WorkerConfig config{&topology_,
                               spec.options,
@@ -146,10 +147,14 @@ void SimulatedProcess::route_packet(size_t worker_index, NodeId receiver, Lane l
 
 void SimulatedProcess::deliver_packet(NodeId sender, std::string_view packet,
                                       std::optional<size_t> skipped_index) {
+  if (!packet_router_) return;
+  const auto copy = std::make_shared<const std::string>(packet);
+  const auto routed = std::make_shared<const RoutedPackets>(
+      packet_router_->route_packets(std::array{ReceivedPacket{sender, *copy}}));
   for (size_t index = 0; index < workers_.size(); ++index) {
-    if (index == skipped_index) continue;
+    if (index == skipped_index || routed->get_input(index).is_empty()) continue;
     workers_[index].post_input(
-        [sender, copy = std::string(packet)](Worker& worker) { worker.receive_packet(sender, copy); });
+        [copy, routed, index](Worker& worker) { worker.receive_input(routed->get_input(index)); });
   }
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/messaging/packet_router.h"
 #include "protocol/session/peer_sessions.h"
 #include "sim/cluster/simulated_worker.h"
 
@@ -49,7 +50,7 @@ class SimulatedProcess final : private SessionHost {
   void record_exit(std::string_view reason);
   void process_frame(NodeId sender, std::string_view frame);
   void route_packet(size_t worker_index, NodeId receiver, Lane lane, std::string_view packet);
-  // Passes `packet` to every worker but the one at `skipped_index`.
+  // Divides `packet` among all workers but the one at `skipped_index`.
   void deliver_packet(NodeId sender, std::string_view packet, std::optional<size_t> skipped_index);
   void run_session_timers();
 
@@ -63,6 +64,8 @@ class SimulatedProcess final : private SessionHost {
   std::string exit_reason_;
   Topology topology_;
   std::vector<uint16_t> worker_indexes_;
+  // Present once the workers have started.
+  std::optional<PacketRouter> packet_router_;
   std::shared_ptr<NodeMemory> memory_;
   std::deque<SimulatedWorker> workers_;
   PeerSessions sessions_;
