@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tideline {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kCleanupInterval = std::chrono::seconds(1);
 constexpr Duration kTrendWindow = std::chrono::milliseconds(40);
 // An empty flow may always add a send of this size, so others' large sends cannot get it refused.
 constexpr size_t kGuaranteedFlowBytes = 4096;
+constexpr size_t kMaxPrefetchedMessageBytes = 512;
 
 uint64_t get_flow_key(const FlowId& id) {
   return uint64_t{id.client} << 32 | uint64_t{id.gateway} << 16 | id.shard;
@@ -81,6 +84,9 @@ void FairQueue::start_sends() {
     release_send(flow, send);
     flow.sends.pop_front();
     if (flow.sends.empty()) continue;
+    // It has left the cache while it waited.
+    const std::string& next_message = flow.sends.front().message;
+    prefetch_bytes(next_message.data(), std::min(next_message.size(), kMaxPrefetchedMessageBytes));
     schedule_first_send(flow);
     std::push_heap(heap_begin, ++heap_end, is_later);
   }
