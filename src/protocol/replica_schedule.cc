@@ -9,6 +9,9 @@ namespace {
 
 // More would evict each other before their visits.
 constexpr size_t kMaxPrefetchedReplicaCount = 48;
+static_assert(
+    sizeof(Replica) + sizeof(Leader) <= size_t{16} << 10,
+    "prefetch_replicas loads both objects in every tick, so a large member must be allocated apart");
 
 // The log and the store wake the worker, but do not say for which shard.
 bool awaits_disk(Replica& replica) {

@@ -1,9 +1,9 @@
 // Estimates which partitions of a shard get the most exact accesses, in constant memory.
 #pragma once
 
-#include <array>
 #include <bit>
 #include <optional>
+#include <vector>
 
 #include "protocol/messages/status.h"
 
@@ -20,6 +20,8 @@ class HotPartitions {
   std::optional<HotPartitionList> take_list(ShardId shard, Time now, Duration call_interval);
 
  private:
+  static constexpr size_t kSlotCount = 2048;
+
   struct Slot {
     uint64_t partition_hash = 0;
     int32_t count = 0;
@@ -28,11 +30,12 @@ class HotPartitions {
     int32_t delayed_writer_count = 0;
   };
 
-  Slot& get_slot(uint64_t partition_hash) { return slots_[std::rotr(partition_hash, 32) % slots_.size()]; }
+  Slot& get_slot(uint64_t partition_hash) { return slots_[std::rotr(partition_hash, 32) % kSlotCount]; }
 
   void count_pending_access();
 
-  std::array<Slot, 2048> slots_;
+  // They are outside the Leader, which ReplicaSchedule prefetches as a whole.
+  std::vector<Slot> slots_ = std::vector<Slot>(kSlotCount);
   // The arguments of the last record_exact_access, whose slot is being prefetched.
   std::optional<std::pair<uint64_t, bool>> pending_access_;
   bool has_counts_ = false;
