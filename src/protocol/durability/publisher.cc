@@ -39,9 +39,10 @@ void Publisher::record_publication(const Publication& publication) {
 
 template <typename Message>
 void Publisher::distribute_message(const Message& message, const auto& needs_state) {
+  const std::string fields = encode(message);
   for (NodeId node = 0; node < peers_.size(); ++node) {
     if (needs_messages(node)) {
-      outbox_.send_to_all_workers(node, message);
+      outbox_.send_to_all_workers(node, {get_message_type<Message>(), 0}, fields);
     } else if (needs_state(peers_[node])) {
       peers_[node].needs_state = true;
     }

@@ -90,6 +90,8 @@ class Outbox {
   void send_to_all_workers(NodeId receiver, const Message& message) {
     send_to_all_workers(receiver, {get_message_type<Message>(), 0}, encode(message));
   }
+  // The same, for fields that are already encoded at the newest version.
+  void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
   // Lanes overtake each other, so the next message of a transaction to each node follows a StampAnnouncement
   // in its own lane.
   void pass_on_stamp(uint64_t clock) { heard_stamp_clock_ = std::max(heard_stamp_clock_, clock); }
@@ -166,7 +168,6 @@ class Outbox {
     const NodeId relay = cluster_view_.get_relay(receiver);
     return relay == kNoNode ? receiver : relay;
   }
-  void send_to_all_workers(NodeId receiver, const Envelope& envelope, std::string_view fields);
 
   const ClusterView& cluster_view_;
   ClusterVersions versions_;
