@@ -31,3 +31,11 @@ election per shard. Most of the remaining start time was the directory syncs of 
 period, so it depended on the phase: in the simulator three of five phases went unnoticed. A sample is now the worst delay of any timer in the interval. That alone was not enough, since a worker that waits for input
 has no timer, so one that has just sealed an epoch also sets a timer for a quarter of the interval.
 One run of 54463bfe then confirmed all 11.2 million requests. The slowest took 9.4 s, so the handovers of a starved node are still slow.
+
+## Where the shards of a starved node go
+
+Two runs of `node-starved` at 100,000 a second, on a busy machine, show where the slowest requests spend their 10 to 14 s. The node reported its impairment after 4 to 5 s, and the handovers took another 1 to 5 s, because their
+acknowledgements wait behind the node's backlog. Its clients left after about 3.5 s. All 13 shards then went to the first follower, which refused 67,000 to 92,000 sends of the backlog, and the paced resends took the rest of the time.
+
+A late worker now divides its node's shards by load, as a failure or a planned stop does (`NodeWithFourShards.StarvedNodeUsesBothFollowers`). One run then had 52,000 refusals and a slowest request of 9.8 s,
+which is within the spread of the earlier runs. The detection was not made faster, because it would then also fire on a machine that is merely busy.

@@ -178,6 +178,17 @@ TEST_F(NodeWithFourShards, PlannedStopUsesBothFollowers) {
   EXPECT_EQ(count_shards(kFrankfurt), 2);
 }
 
+TEST_F(NodeWithFourShards, StarvedNodeUsesBothFollowers) {
+  for (Duration elapsed{0}; elapsed < 4s; elapsed += 170ms) {
+    get_node(kVirginia).set_paused(true);
+    run_for(165ms);
+    get_node(kVirginia).set_paused(false);
+    run_for(5ms);
+  }
+  EXPECT_EQ(count_shards(kOregon), 2);
+  EXPECT_EQ(count_shards(kFrankfurt), 2);
+}
+
 TEST_F(NodeWithFourShards, ShardsReturnOneAtATime) {
   restart_after(2s);
   wait_until([&] { return count_shards(kVirginia) > 0; });

@@ -93,33 +93,38 @@ FollowerLink* Handover::choose_target_of_learner(Time learner_since) const {
 FollowerLink* Handover::choose_target() const {
   if (FollowerLink* target = learner_since_ ? choose_target_of_learner(*learner_since_) : nullptr)
     return target;
-  if (context_.is_stopping) {
-    const NodeId successor =
-        choose_successor(context_.topology, context_.cluster_view, replica_.shard, context_.node);
-    const auto link = std::ranges::find(links_, successor, &FollowerLink::get_node);
-    if (link != links_.end() && link->is_handover_eligible() &&
-        !context_.peer_health.is_on_probation(successor))
-      return &*link;
-  }
   const Impairment impairment = replica_.health.get_impairment();
   // An operator's choice holds as long as the leader is merely slow.
   const bool is_slow = impairment == Impairment::kWorkerLate || impairment == Impairment::kSlowLinks;
   const bool must_leave = impairment != Impairment::kNone && !(is_slow && is_pinned_);
   const NodeId home = find_home(context_.topology, context_.cluster_view, replica_.shard);
   const Duration delay = context_.heartbeat_delay.get_average();
+  const auto is_eligible = [&](const FollowerLink& link) {
+    return link.is_handover_eligible() && !context_.peer_health.is_on_probation(link.get_node());
+  };
+  const auto is_also_delayed = [&](const FollowerLink& link) {
+    return impairment == Impairment::kWorkerLate &&
+           !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
+  };
+  // A node that stops or lacks CPU time gives up all its shards, so they are divided as after its failure.
+  const NodeId successor =
+      context_.is_stopping || (must_leave && impairment == Impairment::kWorkerLate)
+          ? choose_successor(context_.topology, context_.cluster_view, replica_.shard, context_.node)
+          : kNoNode;
+  const bool can_use_successor = std::ranges::any_of(links_, [&](const FollowerLink& link) {
+    return link.get_node() == successor && is_eligible(link) &&
+           (context_.is_stopping || !is_also_delayed(link));
+  });
   for (FollowerLink& link : links_) {
-    if (!link.is_handover_eligible() || context_.peer_health.is_on_probation(link.get_node())) continue;
+    if (!is_eligible(link) || (can_use_successor && link.get_node() != successor)) continue;
     // A fault that all copies share shows in the follower's status only a round trip later.
     const bool is_status_current =
         replica_.health.get_impaired_duration(context_.clock.now) >=
         context_.cluster_view.get_round_trip(link.get_node()) + 2 * context_.options.heartbeat_interval;
-    const bool is_follower_also_delayed = impairment == Impairment::kWorkerLate &&
-                                          !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
     const bool returns_home =
         link.get_node() == home && !is_pinned_ && context_.clock.now >= return_time_.value_or(Time::max()) &&
         !HeartbeatDelay::is_much_slower(link.get_heartbeat_delay(), delay, HeartbeatDelay::kSlowDelay / 4);
-    if (returns_home || context_.is_stopping ||
-        (must_leave && is_status_current && !is_follower_also_delayed))
+    if (returns_home || context_.is_stopping || (must_leave && is_status_current && !is_also_delayed(link)))
       return &link;
   }
   // Any follower that can lead is better than a leader that is about to exit or cannot write.
