@@ -60,3 +60,31 @@ HTTP/2 library.
 
 One gRPC batch with both the write and the next read might also share a packet. But its completion waits for the client's next message, so the node could not tell when to write the final answer. The target
 remains missed, and was not measured again. Even a free front end would not reach it on one machine: 250,000 unbatched requests a second take the generators 6.8 of their 7 cores.
+
+## Which side is the limit
+
+**The front end is the first limit, and the generators are the second.** The earlier 22 us were the cost in an overload, in which requests of one connection share packets. To separate the two, only one site got load, from
+four generators with cores to spare, over 2,000 connections. These are single runs on 32 quiet cores, with the provisional p50 and p99 of one second in ms:
+
+| Requests per second at the node | 1 front-end thread | 2 | 3 | 4 |
+|---|---|---|---|---|
+| 25,000 | 60; 123 | 22; 42 | | |
+| 50,000, the target | 500; 1,040 | 59; 141 | 40; 65 | |
+| 80,000 | 234; 516 | 178; 315 | | 96; 197 |
+
+Every front-end thread was saturated in every run. So a request that is really alone costs over 40 us, against 3 in a batch. The profile is flat: 39% kernel, 42% gRPC, and 12% our code, mostly cache misses on the state of a connection.
+The roofline is one receive and two sends on loopback, and our own work: an estimated 10 us.
+
+Three causes were tested by replacing them from outside, with a preloaded library or the allocators' settings. None came near the target, so none was built into the product.
+
+| Change | Result |
+|---|---|
+| Both ends delay small window updates, which halves the packets | At 50,000/s: 166; 332 with one thread, and 60; 128 with two |
+| Huge pages for gRPC's memory | At 50,000/s: 227; 459 with one thread |
+| Both | 184; 389. With all five sites at 250,000/s, the p99 was 1.9 to 3.5 s, and the generators still needed 26 us per request. |
+| No BDP probes, which send about 1.5 pings a second each way on a new connection | 8% less CPU at 10,000/s, in one run on a busy machine. The stream's window would then be fixed, and would no longer shrink with the memory quota. |
+
+Debian builds gRPC with its assertions, so each completion searches all pending tags of its queue, two per stream. That was 7% of the front end, and grows with the connections. Several queues per thread would bound it, but a thread can wait on only one.
+
+What remains is a front end on a plain HTTP/2 library, with one `epoll` set per thread, and a generator of the same kind. The front end would have to take over TLS, the callers' identities, the memory quota and all other services
+on the port from gRPC. It was not built. **The target remains missed.**
