@@ -37,6 +37,33 @@ took all packets that had arrived. If those alone exceed the worker, each iterat
 heartbeats wait for its end. Now the batches of the peers' transaction lane wait apart, and an iteration takes 256 KiB of them
 after all other packets. The network's contract already lets one lane overtake another.
 
+## An overload that ended itself
+
+On five cores of a shared machine, `transfers` kept up with 170,000/s at 21 us, but confirmed only 131,000 to 159,000/s at 26 to 30 us when 190,000/s were offered. The guess was that refused and resent sends take that time.
+It was wrong. On a quiet machine, the same code does not collapse (`8d3360ce`, 100,000 accounts, one run of 7 s each):
+
+| Offered per second | Confirmed | Server CPU per confirmed transfer, us | Of that: workers; front end | Generators |
+|---|---|---|---|---|
+| 150,000 | 150,000 | 24.1 | 16.4; 2.9 | 5.8 |
+| 175,000 | 174,000 | 22.8 | 16.6; 3.0 | 4.8 |
+| 200,000 | 187,000 | 21.3 | 15.6; 2.6 | 4.3 |
+| 260,000 | 176,000 | 22.5 | 16.2; 3.1 | 4.9 |
+| 400,000 | 183,000 | 21.6 | 15.4; 3.2 | 4.7 |
+
+The earlier runs had probably shared their cores' caches and siblings with other programs. Beside such programs, one build confirmed 83,000 and 99,000/s in two runs at the same rate.
+
+A trace of the queue on the busy machine did show a defect. With iterations of 12 to 35 ms, a flow refused all arrivals of an iteration until its queue was empty, and that iteration then had less than a budget to start.
+This counted as 5 ms of spare time, which ends an overload, so the next 100 ms of arrivals were all admitted. The queue's age swung between 10 and 860 ms, where it should have stayed near 5, and each
+send that had waited 125 ms also caused a report for the slow request log.
+
+| Option | Verdict |
+|---|---|
+| Count an iteration with a refusal as saturated | The overload lasts, but a worker with a core of its own idles in that iteration. Not built. |
+| Refuse in the front end | It would save the worker's part of a refusal, an estimated 4,000 instructions against 65,600 for a transfer. Not built. |
+| **Refuse for `worker_queue` only while a budget of sends is queued** | Chosen. Every iteration of an overload then spends its budget. |
+
+A queued send has also left the cache: decoding it was the costliest function of the merchants' workers among 20 servers. The queue now prefetches a flow's next send.
+
 ## A test that depended on a stall timeout
 
 `ClientThatDoesNotReadIsPausedAndThenCancelled` failed once, under ThreadSanitizer on a saturated machine, and its output was
