@@ -93,6 +93,8 @@ def test_nodes_that_are_restored_separately_must_agree_on_the_instant(history, t
 
     set_cluster_id(read_status(url)["cluster_id"])
     assert "needs a new one" in restore_nodes(SITES, expected_status=1)
+    error = restore_nodes(SITES[:1], "--at=2100-01-01T00:00:00Z", expected_status=1)
+    assert "the archive cannot restore 2100-01-01" in error and "cluster_id" not in error
     error = restore_nodes(SITES[:1], "--at", snapshots[1][0].hex(), expected_status=1)
     set_cluster_id(re.search(r'set cluster_id = "(.*)"', error)[1])
     assert "one instant" in restore_nodes(SITES[:1], "--at", snapshots[0][0].hex(), expected_status=1)

@@ -247,6 +247,8 @@ std::optional<uint64_t> parse_cluster_id_clock(const std::string& cluster_id) {
 void restore_nodes(const Archive& archive, const Catalog& catalog, uint64_t clock,
                    const ClusterConfig& config, const std::vector<NodeId>& nodes) {
   const std::set<NodeId> distinct_nodes(nodes.begin(), nodes.end());
+  // This throws for a clock that the archive lacks, before check_cluster_id can suggest an id with it.
+  catalog.select_bases(clock);
   check_cluster_id(archive, clock, config.cluster_id, distinct_nodes.size() == config.nodes.size());
   Restore(archive, catalog, clock, config, {distinct_nodes.begin(), distinct_nodes.end()}).run_restore();
 }
