@@ -40,12 +40,13 @@ std::optional<size_t> CsvHeader::find_column(const std::string& name) const {
   return match;
 }
 
-size_t CsvHeader::require_column(const std::string& name) const {
+size_t CsvHeader::require_column(const std::string& name, const std::string& hint) const {
   if (const std::optional<size_t> index = find_column(name)) return *index;
-  throw InputError(line_number, "expected a header in UTF-8 with the column " + quote_input(name));
+  throw InputError(line_number, "expected a header in UTF-8 with the column " + quote_input(name) + hint);
 }
 
-CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names) {
+CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names,
+                          const std::string& hint) {
   std::string prefix(kMaxHeaderEndOffset, '\0');
   prefix.resize(input.read(prefix.data(), kMaxHeaderEndOffset).gcount());
   input.clear();
@@ -67,7 +68,7 @@ CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& r
     if (text.starts_with('\r')) text.remove_prefix(1);
     if (text.starts_with('\n')) text.remove_prefix(1);
   }
-  for (const std::string& name : required_names) best_header.require_column(name);
+  for (const std::string& name : required_names) best_header.require_column(name, hint);
   input.seekg(text.data() - prefix.data());
   return best_header;
 }

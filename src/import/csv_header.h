@@ -15,11 +15,13 @@ struct CsvHeader {
 
   // Ignores ASCII case. Throws InputError if several columns have `name`.
   std::optional<size_t> find_column(const std::string& name) const;
-  // Also throws InputError if no column has `name`.
-  size_t require_column(const std::string& name) const;
+  // Also throws InputError if no column has `name`. Its message ends with `hint`.
+  size_t require_column(const std::string& name, const std::string& hint = "") const;
 };
 
-// Returns the first line that has all of `required_names`, and seeks `input` to its start. Throws InputError.
-CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names);
+// Returns the first line that has all of `required_names`, and seeks `input` to its start. Throws InputError,
+// which ends with `hint` if a column is missing.
+CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names,
+                          const std::string& hint = "");
 
 }  // namespace tideline

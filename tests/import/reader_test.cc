@@ -127,6 +127,31 @@ TEST(CsvReader, NamesTheLineAndTheCauseOfABadRecord) {
   }
 }
 
+TEST(CsvReader, RefusesAKeyThatASpreadsheetHasRounded) {
+  for (const std::string key : {"1.23457E+15", "1,23457E+15", "4E+15", "1.234567890123457e+18"}) {
+    const std::string cause = " is \"" + key + "\", a number that a spreadsheet has rounded";
+    EXPECT_THAT(read_error(kAccountCsv, "account;balance;name\n " + key + ";1;x\n"),
+                HasSubstr("line 2: \"account\"" + cause));
+    EXPECT_THAT(read_error(kRowCsv, "partition;item;integer\n" + key + ";i;1\n"),
+                HasSubstr("line 2: \"partition\"" + cause));
+    EXPECT_THAT(read_error(kRowCsv, "partition;item;integer\np;" + key + ";1\n"),
+                HasSubstr("line 2: \"item\"" + cause));
+  }
+  EXPECT_THAT(read_rows(kAccountCsv, "account,balance,name\n1e15,1,\n+4915,2,\n1e+5@shop,,1E+5\n"),
+              ElementsAre("1e15|balance|1", "+4915|balance|2", "1e+5@shop|name|<1E+5>"));
+}
+
+TEST(CsvReader, RefusesATotalBelowRows) {
+  EXPECT_THAT(read_error(kRowCsv, "partition,item,integer\na,balance,5\nTotal,,5\n"),
+              HasSubstr("line 3: the last record is a total"));
+}
+
+TEST(CsvReader, TakesABlankFieldBesideAnIntegerAsEmpty) {
+  const std::string header = "partition, item, integer, bytes\n";
+  EXPECT_THAT(read_rows(kRowCsv, header + "a, balance, 5, \n"), ElementsAre("a|balance|5"));
+  EXPECT_THAT(read_error(kRowCsv, header + "a, balance, 5, x\n"), HasSubstr("line 2: the record has both"));
+}
+
 TEST(CsvReader, RefusesAnUnquotedDelimiterInTheFirstRecord) {
   EXPECT_THAT(read_error(kAccountCsv, "account,balance,name\na,1,234,\n"),
               HasSubstr("line 2: the record has 4"));
@@ -138,6 +163,7 @@ TEST(CsvReader, NamesAMissingOrRepeatedColumn) {
   EXPECT_THAT(read_error(kAccountCsv, "account,balance,name,Balance\n"),
               HasSubstr("several columns \"balance\""));
   EXPECT_THAT(read_error(kRowCsv, "partition,item,value\n"), HasSubstr("expected a column \"integer\" or"));
+  EXPECT_THAT(read_error(kRowCsv, "account,balance\n"), HasSubstr("pass --partition COLUMN"));
   EXPECT_THAT(read_error(kRowCsv, ""), HasSubstr("line 1: expected a header"));
 }
 
