@@ -93,6 +93,9 @@ void exit_with_failure(Result result) {
   }
   if (result.outcome == Outcome::kAborted) exit_with_message(ExitStatus::kAborted, result.to_string());
   if (result.outcome == Outcome::kUnknown) exit_with_message(ExitStatus::kUnknown, result.to_string());
+  // The library has no outcome for a denial.
+  if (result.outcome == Outcome::kInvalid && result.message.starts_with(client::kDenialMessagePrefix))
+    throw std::runtime_error("denied: " + result.message.substr(client::kDenialMessagePrefix.size()));
   throw std::runtime_error(result.to_string());
 }
 

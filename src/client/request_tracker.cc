@@ -314,9 +314,9 @@ void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& s
 }
 
 void RequestTracker::end_denied_request(Request& request, const std::string& message) {
-  if (request.is_sole_sender) return end_request(request, Outcome::kInvalid, message);
   // Another call with the caller's request id may have committed.
-  end_request(request, Outcome::kUnknown, std::string(kDenialMessagePrefix) + message);
+  end_request(request, request.is_sole_sender ? Outcome::kInvalid : Outcome::kUnknown,
+              std::string(kDenialMessagePrefix) + message);
 }
 
 void RequestTracker::end_short_sends(int endpoint_index) {

@@ -53,6 +53,9 @@ def test_grants_cover_every_way_to_read(tmp_path):
             assert "1234" in output and "987654321" not in output and "alice" not in output
             error = cluster.run_command(*command, "--identity=reporting", expected_status=1)
             assert '"reporting" has no grant to read all partitions' in error
+        for command in (["get", "oregon/alice", "balance"], ["put", "tokyo/shop", "name", "Shop"]):
+            error = cluster.run_command(*command, "--identity=reporting", "--timeout=120", expected_status=1)
+            assert 'tideline: denied: operation 0: "reporting" has no grant' in error
         assert 'none with the name "client"' in cluster.run_command("sum", "balance", expected_status=1)
 
         cluster.run_command("status", "--identity=oncall", "--wait=2m")

@@ -243,7 +243,7 @@ TEST(RetryTest, DeniedCallIsInvalid) {
   FakeNode node;
   node.set_mode(FakeNode::Mode::kDenying);
   EXPECT_EQ(Client(make_options({node.get_address()})).execute(make_write()).to_string(),
-            "invalid: the certificate lacks the role client");
+            "invalid: not authorized: the certificate lacks the role client");
 }
 
 TEST(RetryTest, DeniedCallWithTheCallersIdIsUnknown) {
