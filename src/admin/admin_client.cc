@@ -305,7 +305,8 @@ ClusterStatus AdminClient::wait_until_settled(Duration timeout, const std::funct
     std::vector<std::string> causes = status.list_problems();
     if (is_settled(status)) return causes;
     std::this_thread::sleep_for(kMovePollInterval);
-    const std::string summary(absl::StripTrailingAsciiWhitespace(format_move_summary(status)));
+    std::string summary(absl::StripTrailingAsciiWhitespace(format_move_summary(status)));
+    if (summary.empty()) summary = status.moves.planning_obstacle();
     causes.push_back(summary.empty() ? "the controller, beside the leader of shard 0, has not answered"
                                      : summary);
     return causes;

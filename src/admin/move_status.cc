@@ -53,7 +53,8 @@ std::string format_estimate(uint64_t seconds) {
 
 bool is_settled(const ClusterStatus& status) {
   return status.moves.has_controller() && status.moves.active_moves().empty() &&
-         status.moves.queued_move_counts().empty() && !status.has_moving_shard();
+         status.moves.queued_move_counts().empty() && status.moves.planning_obstacle().empty() &&
+         !status.has_moving_shard();
 }
 
 std::string format_move_summary(const ClusterStatus& status) {

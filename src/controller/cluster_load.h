@@ -16,6 +16,7 @@ struct NodeLoad {
   // A move to it has recently stalled.
   bool has_stalled_move = false;
 
+  bool is_reporting() const { return report != nullptr && presence <= Presence::kOnProbation; }
   bool can_receive_copies() const {
     return presence == Presence::kPresent && report != nullptr && !report->is_impaired && !has_stalled_move;
   }

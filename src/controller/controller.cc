@@ -59,6 +59,25 @@ void list_delays(const Topology& topology, const MovePlan& plan, const AbsenceTr
   }
 }
 
+std::string find_planning_obstacle(const Topology& topology, const ClusterLoad& load) {
+  for (NodeId id = 0; id < topology.nodes.size(); ++id) {
+    const Topology::Node& node = topology.nodes[id];
+    if (node.membership == NodeMembership::kJoining) return fmt::format("node {} has not joined", node.name);
+    if (node.is_active() && !load.nodes[id].is_reporting())
+      return fmt::format("node {} has not reported its load", node.name);
+  }
+  return is_cluster_stable(topology, load) ? "" : "a copy is catching up";
+}
+
+// Returns `load` as it will be once the nodes' probations and exclusions have ended.
+ClusterLoad lift_restrictions(ClusterLoad load) {
+  for (NodeLoad& node : load.nodes) {
+    if (node.presence == Presence::kOnProbation) node.presence = Presence::kPresent;
+    node.has_stalled_move = false;
+  }
+  return load;
+}
+
 }  // namespace
 
 void Controller::record_report(NodeId node, LoadReport report, Time now) {
@@ -91,8 +110,9 @@ ControllerStep Controller::plan_step(const Topology& topology, Time now) {
 
 ControllerStatus Controller::get_status(const Topology& topology, Time now) const {
   const ClusterLoad load = merge_reports(topology, now);
-  const MovePlan plan = plan_all_moves(topology, load, options_);
-  ControllerStatus status{.queued_moves = plan.moves};
+  const MovePlan plan = plan_all_moves(topology, lift_restrictions(load), options_);
+  ControllerStatus status{.queued_moves = plan.moves,
+                          .planning_obstacle = find_planning_obstacle(topology, load)};
   const std::vector<ActiveMove> sampled_moves = move_tracker_.list_moves();
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (!topology.shards[shard].is_moving()) continue;
@@ -104,7 +124,7 @@ ControllerStatus Controller::get_status(const Topology& topology, Time now) cons
   for (const PlannedMove& move : plan.moves) status.remaining_bytes += load.shards[move.shard].stored_bytes;
   if (const size_t move_count = status.active_moves.size() + plan.moves.size(); move_count > 0)
     status.remaining_time = move_tracker_.estimate_time(move_count, status.remaining_bytes);
-  list_delays(topology, plan, absences_, status.delays);
+  list_delays(topology, plan_all_moves(topology, load, options_), absences_, status.delays);
   return status;
 }
 

@@ -30,6 +30,8 @@ struct ControllerStatus {
   std::optional<Duration> remaining_time;
   // Describes the repairs and drains that cannot start yet.
   std::vector<std::string> delays;
+  // Says why `queued_moves` may be incomplete. Empty if it is complete.
+  std::string planning_obstacle;
 };
 
 class Controller {

@@ -40,7 +40,7 @@ class MovePlanner {
     for (const MoveReason reason : {MoveReason::kRepair, MoveReason::kDrain}) {
       for (const ShardId shard : shards) plan_evacuation(shard, reason);
     }
-    if (options_.is_balancing_enabled && is_cluster_stable()) {
+    if (options_.is_balancing_enabled && is_cluster_stable(plan_.topology, load_)) {
       for (const ShardId shard : shards) plan_return(shard);
       for (SiteId site = 0; site < site_nodes_.size(); ++site) plan_balancing(site);
     }
@@ -64,21 +64,6 @@ class MovePlanner {
     std::ranges::stable_sort(shards, {},
                              [&](ShardId shard) { return load_.shards[shard].complete_copy_count; });
     return shards;
-  }
-
-  // Optional moves wait while a node with copies is absent or still catches up, because its load then is on
-  // the others, and its catch-up needs the same links and disks.
-  bool is_cluster_stable() const {
-    for (ShardId shard = 0; shard < load_.shards.size(); ++shard) {
-      if (!get_shard(shard).is_moving() && load_.shards[shard].complete_copy_count < kReplicaCount)
-        return false;
-    }
-    for (NodeId node = 0; node < nodes_.size(); ++node) {
-      const NodeLoad& load = load_.nodes[node];
-      const bool is_present = load.report != nullptr && load.presence <= Presence::kOnProbation;
-      if (!is_present && plan_.topology.count_replicas(node) > 0) return false;
-    }
-    return true;
   }
 
   // An overloaded node still takes part in one move at a time, since moves may be what relieves it.
@@ -227,6 +212,17 @@ class MovePlanner {
 std::string_view get_name(MoveReason reason) {
   constexpr std::array kNames = {"repair", "drain", "return", "balance"};
   return kNames.at(static_cast<size_t>(reason));
+}
+
+bool is_cluster_stable(const Topology& topology, const ClusterLoad& load) {
+  for (ShardId shard = 0; shard < load.shards.size(); ++shard) {
+    if (!topology.shards[shard].is_moving() && load.shards[shard].complete_copy_count < kReplicaCount)
+      return false;
+  }
+  for (NodeId node = 0; node < load.nodes.size(); ++node) {
+    if (!load.nodes[node].is_reporting() && topology.count_replicas(node) > 0) return false;
+  }
+  return true;
 }
 
 MovePlan plan_next_moves(const Topology& topology, const ClusterLoad& load,

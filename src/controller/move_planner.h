@@ -37,6 +37,10 @@ struct MovePlan {
   std::vector<PlannedMove> blocked_moves;
 };
 
+// False while a node with copies is absent or still catches up. Optional moves then wait, because its load is
+// on the others, and its catch-up needs the same links and disks.
+bool is_cluster_stable(const Topology& topology, const ClusterLoad& load);
+
 // Returns the moves that can start now. Each shard has at most one at a time.
 MovePlan plan_next_moves(const Topology& topology, const ClusterLoad& load, const ControllerOptions& options);
 // Returns those moves, and the later ones if the load stays as it is.

@@ -157,6 +157,35 @@ TEST(Balancing, SkipsPinnedShardsDedicatedNodesAndDisabledClusters) {
   }
 }
 
+TEST(Balancing, StatusAnnouncesTheMovesToAnAddedNodeFromItsRegistrationOn) {
+  ModelCluster cluster;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_status().planning_obstacle, "");
+  const NodeId node = cluster.add_node("tokyo");
+  cluster.topology.nodes[node].membership = NodeMembership::kJoining;
+  cluster.absent_nodes = {node};
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status().planning_obstacle, "node tokyo-2 has not joined");
+  cluster.topology.nodes[node].membership = NodeMembership::kActive;
+  EXPECT_EQ(cluster.get_status().planning_obstacle, "node tokyo-2 has not reported its load");
+
+  // The node is on probation for as long as it was absent.
+  cluster.absent_nodes.clear();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.count_moving_shards(), 0);
+  EXPECT_THAT(cluster.get_status().queued_moves, testing::Not(testing::IsEmpty()));
+
+  cluster.catching_up_nodes = {cluster.get_node("oregon-1")};
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_status().planning_obstacle, "a copy is catching up");
+
+  cluster.catching_up_nodes.clear();
+  cluster.run_for(1min);
+  EXPECT_GT(cluster.topology.count_replicas(node), 0);
+  EXPECT_THAT(cluster.get_status().queued_moves, testing::IsEmpty());
+  EXPECT_EQ(cluster.get_status().planning_obstacle, "");
+}
+
 TEST(Balancing, SettlesAfterRandomFaultsAndDrains) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);

@@ -55,6 +55,7 @@ void describe_moves(const ControllerStatus& status, v1::MovesResponse& response)
   if (status.remaining_time)
     response.set_remaining_seconds(std::chrono::ceil<std::chrono::seconds>(*status.remaining_time).count());
   response.mutable_delays()->Add(status.delays.begin(), status.delays.end());
+  response.set_planning_obstacle(status.planning_obstacle);
 }
 
 class TopologyService final : public v1::TopologyAdmin::Service {
