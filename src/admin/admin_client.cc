@@ -139,11 +139,7 @@ NodeReport AdminClient::fetch_node_report(NodeReport node, Duration timeout) con
   // gRPC 1.51 now and then fails a connection in progress with an unrelated errno, such as ENOENT.
   if (result.error_code() == grpc::UNAVAILABLE && !node.has_unresponsive_worker) result = fetch_status();
   if (!result.ok()) {
-    // The end of gRPC's message is the cause, such as "Connection refused".
-    const std::string& message = result.error_message();
-    const size_t separator =
-        result.error_code() == grpc::UNAVAILABLE ? message.rfind(": ") : std::string::npos;
-    node.error = separator == std::string::npos ? message : message.substr(separator + 2);
+    node.error = describe_failure(result);
   } else if (topology_ && (status.cluster_id() != cluster_id_ || status.node_name() != node.name)) {
     node.error = describe_unexpected_node(status);
   } else {
@@ -354,7 +350,7 @@ void AdminClient::flush_write_buffers(Duration timeout) const {
       const grpc::Status result = call_node(node, &v1::Admin::Stub::RequestFlush, {}, response);
       check_not_refused(result, node);
       if (!result.ok()) {
-        causes.push_back(fmt::format("node {}: {}", node.name, result.error_message()));
+        causes.push_back(fmt::format("node {}: {}", node.name, describe_failure(result)));
       } else if (response.write_buffer_bytes() > 0) {
         causes.push_back(fmt::format("node {} buffers {} bytes", node.name, response.write_buffer_bytes()));
       }

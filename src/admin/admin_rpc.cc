@@ -9,6 +9,12 @@ bool is_refusal(const grpc::Status& status) {
          status.error_code() != grpc::DEADLINE_EXCEEDED && status.error_code() != grpc::CANCELLED;
 }
 
+std::string describe_failure(const grpc::Status& status) {
+  const std::string& message = status.error_message();
+  const size_t separator = status.error_code() == grpc::UNAVAILABLE ? message.rfind(": ") : std::string::npos;
+  return separator == std::string::npos ? message : message.substr(separator + 2);
+}
+
 std::shared_ptr<grpc::Channel> create_admin_channel(
     const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
   grpc::ChannelArguments arguments;

@@ -16,6 +16,9 @@ namespace tideline {
 // calls.
 bool is_refusal(const grpc::Status& status);
 
+// Returns the cause of a failed call, such as "Connection refused", without gRPC's preceding details.
+std::string describe_failure(const grpc::Status& status);
+
 // A new channel for each call avoids gRPC's reconnection backoff, which would hide a restarted node.
 std::shared_ptr<grpc::Channel> create_admin_channel(
     const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials);

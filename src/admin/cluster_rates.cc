@@ -27,7 +27,7 @@ absl::StatusOr<v1::LoadReport> fetch_load_report(const NodeReport& node,
   v1::LoadReport report;
   const grpc::Status status = v1::Diagnostics::NewStub(create_admin_channel(node.address, credentials))
                                   ->GetLoad(&context, request, &report);
-  if (!status.ok()) return absl::UnavailableError(status.error_message());
+  if (!status.ok()) return absl::UnavailableError(describe_failure(status));
   return report;
 }
 

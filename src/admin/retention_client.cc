@@ -100,7 +100,7 @@ RetentionClient::RetentionClient(const std::vector<std::string>& endpoints,
     }
     return;
   }
-  throw std::runtime_error(fmt::format("no endpoint answers: {}", status.error_message()));
+  throw std::runtime_error(fmt::format("no endpoint answers: {}", describe_failure(status)));
 }
 
 bool RetentionClient::adopt_topology(const Topology& topology) const {
@@ -151,7 +151,8 @@ std::optional<ClusterRetention> RetentionClient::query_nodes(std::string& cause)
   std::vector<bool> has_leader;
   for (const auto& [node_name, status, retention, topology] : fetch_answers()) {
     if (!status.ok()) {
-      cluster.node_errors.push_back(fmt::format("{} does not answer: {}", node_name, status.error_message()));
+      cluster.node_errors.push_back(
+          fmt::format("{} does not answer: {}", node_name, describe_failure(status)));
       continue;
     }
     // The purge of any replica also removes those epochs.

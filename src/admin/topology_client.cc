@@ -38,7 +38,7 @@ absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc:
   v1::TopologyResponse response;
   const grpc::Status status =
       call_method(channel, &v1::TopologyAdmin::Stub::GetTopology, request, response, timeout);
-  if (!status.ok()) return absl::UnavailableError(status.error_message());
+  if (!status.ok()) return absl::UnavailableError(describe_failure(status));
   return TopologyReport{response.cluster_id(), response.version(), decode_topology(response.topology()),
                         static_cast<ClusterVersion>(response.newest_cluster_version())};
 }

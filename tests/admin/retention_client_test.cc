@@ -53,7 +53,8 @@ class FakeRetentionNode final : public v1::Retention::Service, public v1::Topolo
     const std::lock_guard lock(mutex_);
     *response = state_.retention;
     response->set_shard_count(1);
-    return state_.is_down ? grpc::Status(grpc::UNAVAILABLE, "it is down") : grpc::Status::OK;
+    return state_.is_down ? grpc::Status(grpc::UNAVAILABLE, "failed to connect: Connection refused")
+                          : grpc::Status::OK;
   }
 
   grpc::Status GetTopology(grpc::ServerContext* /*context*/, const v1::GetTopologyRequest* /*request*/,
@@ -122,9 +123,10 @@ class PurgeCompletion : public testing::Test {
 
 TEST_F(PurgeCompletion, WaitsForAnAbsentNodeWithoutCopiesUntilItIsRemoved) {
   nodes_[3].is_down = true;
-  expect_incomplete("node-3 does not answer");
+  expect_incomplete("node-3 does not answer: Connection refused");
   topology_.nodes[3].membership = NodeMembership::kRemoved;
   expect_complete();
+  EXPECT_THAT(client_->fetch_retention(kTimeout).node_errors, testing::IsEmpty());
 }
 
 TEST_F(PurgeCompletion, IncludesANodeThatJoinsLater) {
