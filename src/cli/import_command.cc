@@ -86,9 +86,11 @@ void add_import_command(CLI::App& app) {
   };
   CLI::Option* const partition_option =
       add_column_option("--partition", input.csv_mapping.partition_column, "CSV column with the partition");
-  add_column_option("--integer", input.csv_mapping.integer_columns, "Store this column as an integer item")
+  add_column_option("--integer", input.csv_mapping.integer_columns,
+                    "Store this column as an integer item, spelt as here")
       ->needs(partition_option);
-  add_column_option("--bytes", input.csv_mapping.bytes_columns, "Store this column as a bytes item")
+  add_column_option("--bytes", input.csv_mapping.bytes_columns,
+                    "Store this column as a bytes item, spelt as here")
       ->needs(partition_option);
   command.add_option("--add-prefix", input.partition_prefix,
                      "Put this before each partition, such as tokyo/");
