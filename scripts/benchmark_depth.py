@@ -145,6 +145,8 @@ class DepthRunner(Runner):
 
     def measure_outage(self) -> None:
         with self.start_cluster(self.two_shards) as directory:
+            # A node prefers a snapshot that is smaller than the missed log.
+            self.fill_shards(directory, self.options.shard_mib, "uuidv7")
             fault = f"--fault node-crash --fault-site oregon --fault-duration {self.options.seconds or 1200}"
             self.run_load("outage", directory, f"opaque --rate {self.options.rate or 50_000} {fault}")
             self.run_command("status --wait 2h --dir", directory)

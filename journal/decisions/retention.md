@@ -29,7 +29,7 @@ With only a retention of ids, the horizon of results advances only while an eras
 - The summary of a table has a clock range for each configured prefix. Grouping items by their stems, independently of the policy, left tables whose groups were too coarse, which would be rewritten again and again.
   Now a table from before a prefix is rewritten once.
 - Two rows of one id need no comparison of stamps. The older one has expired by the horizons of any checkpoint that has the newer one.
-- A write to an expired item succeeds, where the design rejected it. A rejection would stop the import of every old export, and need a new reason in five libraries.
+- A write to an expired item succeeds, where the design rejected it. A rejection would stop the import of every old export, and need a new reason in five libraries. That [now holds only for copied history](plain-items-and-history.md).
 
 ## Where values hide
 
@@ -65,7 +65,6 @@ Sizes are the sums over all five nodes, in MiB. The load began at about second 3
 ## Open
 
 - The refusal while writes lack a time rests on the memory of the leaders, which a restart of all of them loses. Logging it was rejected: a cluster without a retention would then have its records.
-- A purge does not wait for a node that is down, which then needs snapshots.
 - The files of a discarded damaged store, and a partly received snapshot, are not purged. They go when the rebuild ends.
 - A resend that fills an `id_partition` can copy results into a shard's log just after that shard's purge, if the shard of the original row has a lower horizon.
 - The libraries have no `delete_range`; only the command has the loop.
