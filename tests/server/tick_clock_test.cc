@@ -64,6 +64,19 @@ TEST_F(TickClockTest, IterationsOutsideTheTicksFlushAtOnceUntilTheyAreFrequent) 
   EXPECT_NEAR(flush_count, 100, 10);
 }
 
+TEST_F(TickClockTest, NodeCountRaisesOnlyTheShortestPeriod) {
+  for (const auto& [node_count, factor] : {std::pair(20, 2), std::pair(1000, TickClock::kMaxPeriodFactor)}) {
+    clock_.set_node_count(node_count);
+    run_ticks(10);
+    EXPECT_NEAR(clock_.get_period().count(), factor * kPeriod.count(), 1);
+    run_ticks(90);
+    EXPECT_NEAR(clock_.get_period().count(), TickClock::kMaxPeriodFactor * kPeriod.count(), 1);
+  }
+  clock_.set_node_count(3);
+  run_ticks(10);
+  EXPECT_EQ(clock_.get_period(), kPeriod);
+}
+
 TEST_F(TickClockTest, PeriodFollowsTheUtilization) {
   run_ticks(30);
   EXPECT_EQ(clock_.get_period(), kPeriod);

@@ -85,6 +85,10 @@ std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerDriver>>
   return results;
 }
 
+size_t count_present_nodes(const Topology& topology) {
+  return topology.nodes.size() - std::ranges::count_if(topology.nodes, &Topology::Node::is_removed);
+}
+
 }  // namespace
 
 StorageLocation make_storage_location(const ClusterConfig& config, const Topology& topology, NodeId node) {
@@ -115,6 +119,7 @@ NodeRuntime::NodeRuntime(ClusterConfig config, ServerOptions options)
       worker_pool_(get_node_config().resources.worker_threads, tick_clock_, *this),
       topology_cache_(get_node_config().data_directory, config_.cluster_id, topology_, options_.versions,
                       [this](const std::shared_ptr<const Topology>& topology) { apply_topology(topology); }) {
+  tick_clock_.set_node_count(count_present_nodes(topology_));
   WorkerOutputSink& sink = *this;
   for (int index = 0; index < get_node_config().resources.worker_threads; ++index) {
     PacketBacklog backlog(options_.limits.packet_backlog_bytes, Timeouts(config_.protocol),
@@ -251,6 +256,7 @@ void NodeRuntime::update_replica_shares(size_t replica_count) {
 void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology) {
   exchange_->set_topology(topology, list_transport_nodes(config_, *topology, options_.node),
                           topology_cache_.get_versions().active);
+  tick_clock_.set_node_count(count_present_nodes(*topology));
   for (const auto& driver : workers_)
     driver->post_task([topology](Worker& worker) { worker.set_topology(*topology); });
   if (topology->nodes[options_.node].membership > NodeMembership::kActive) options_.on_removal();

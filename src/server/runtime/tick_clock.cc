@@ -1,6 +1,7 @@
 #include "server/runtime/tick_clock.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tideline {
@@ -10,6 +11,7 @@ namespace {
 constexpr double kMaxUtilizationAtMinPeriod = 0.4;
 // The part of a period before a tick in which the front end and the transport read their sockets.
 constexpr double kInputLead = 1.0 / 3;
+constexpr double kMaxNodeCountAtMinPeriod = 5;
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -19,6 +21,12 @@ Duration scale_duration(Duration duration, double factor) {
 
 TickClock::TickClock(Duration min_period, size_t core_count)
     : min_period_(min_period), core_count_(core_count), period_(min_period) {}
+
+void TickClock::set_node_count(size_t node_count) {
+  const std::lock_guard lock(mutex_);
+  min_period_factor_ = std::clamp<double>(
+      std::sqrt(static_cast<double>(node_count) / kMaxNodeCountAtMinPeriod), 1, kMaxPeriodFactor);
+}
 
 Duration TickClock::get_period() const {
   const std::lock_guard lock(mutex_);
@@ -67,7 +75,8 @@ void TickClock::update_period(Time now) {
                              static_cast<double>(core_count_);
   const double load = utilization / kMaxUtilizationAtMinPeriod;
   // The mean with the previous period damps the feedback: a longer period lowers the utilization.
-  const Duration period = scale_duration(min_period_, std::clamp<double>(load * load, 1, kMaxPeriodFactor));
+  const Duration period =
+      scale_duration(min_period_, std::clamp<double>(load * load, min_period_factor_, kMaxPeriodFactor));
   period_ = (period_ + period) / 2;
   window_start_ = now;
   window_busy_time_ = {};

@@ -35,6 +35,9 @@ class TickClock {
   // The workers' utilization is relative to `core_count`.
   TickClock(Duration min_period, size_t core_count);
 
+  // Each tick sends a datagram to most peers that share a shard with this node. So beyond five nodes, the
+  // shortest period grows with the square root of `node_count`. The longest stays the same.
+  void set_node_count(size_t node_count);
   Duration get_period() const;
   // Returns the next time after `now` at which a thread should read its sockets for the workers.
   Time get_next_input_time(Time now);
@@ -53,6 +56,7 @@ class TickClock {
   const size_t core_count_;
 
   mutable std::mutex mutex_;
+  double min_period_factor_ = 1;
   Duration period_;
   Time current_tick_;
   Time next_tick_;
