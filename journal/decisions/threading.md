@@ -283,6 +283,18 @@ two. The figures are therefore ratios of samples within one run.
 
 The replay overstates both gains, because its workers share one core's cache.
 
+## Longer ticks in a large cluster
+
+Among 20 servers at 1,000,000/s, a node sent about twice the datagrams of release 0.2.0, because an epoch is never held. The workers were so lightly used that the tick stayed at 0.6 ms.
+
+| Option | Verdict |
+|---|---|
+| Pace epochs and acknowledgements in `FrameScheduler` | Not built. Holding them for 2.25 ms would remove about 40% of the datagrams, but no log write and no wake-up. |
+| **The shortest tick is 0.6 ms times the square root of a fifth of the node count** | Chosen. Among 20 nodes it is 1.2 ms, and most frames already wait 3.25 ms. Five nodes are not affected. |
+
+In [three alternations on 20 servers](twenty-and-forty-servers.md), it took the server CPU from 44.4-45.0 to 36.7-37.3 us, and the median excess from 18.9-20.0 to 17.7-18.4 ms.
+Those are virtual machines, on which a wake-up and a datagram are expensive. Where they are cheap, expect an estimated 2 ms more instead.
+
 ## Replaced tests of the worker assignment
 
 The four cases of `WorkerAssignmentTest` were rewritten for the rule that spreads workers by load. `TwoBusyWorkersDivideTheCoresAndOneThreadHasAll` now keeps its workers busy instead of blocking them.
