@@ -50,7 +50,7 @@ its gain is not measured. The builder's messages are another 30%, and are the ne
 
 A pause of 400 µs between batches took Go from 56–65 to 52–59 µs with four threads. That is within the noise and delays provisional answers, so it was not kept.
 
-Not measured: the highest throughput. Not tried: builds from the Go module proxy and from Maven Central. `go.mod` names a later gRPC than the tested 1.33, and there is no `go.sum`.
+Not tried: builds from the Go module proxy and from Maven Central. `go.mod` names a later gRPC than the tested 1.33, and there is no `go.sum`.
 
 ## The rules in 0.3.0
 
@@ -75,3 +75,26 @@ A long transfer looks like a stall, so a request waits four times longer after e
 All five libraries read [the feed](../../docs/applications/feed.md) with one loop, on a connection of its own. It calls `ReadFeed` at each of the caller's endpoints in turn, and puts the addresses that a node returns
 before the remaining ones. Each batch that the consumer has handled sets the cursor of the next call. A stream that is silent for 4 s plus T is given up.
 After the last address the loop starts again, unless it has had no batch for the client's timeout.
+
+## All five libraries, installed
+
+`tests/conformance/benchmark.py` installs each library outside the checkout by the commands of the manual, and builds its wallet against that. `examples/wallet_traffic` is that program for C++ and Python. It pays among 1,000 accounts
+of Virginia, with Virginia's node as its first endpoint, and checks every balance at the end. Each run gets a new five-site cluster with one worker per node, without TLS. A fault hits Virginia at 1,000 payments a second. The rate is
+normal from the end of the last half second with less than 80% of it.
+
+These are the ranges of three runs, on 32 cores with a load average of 140 to 210, at a raised priority. The CPU time is that of the whole program, over 4 s after a warm-up of 4 s. **In all 90 runs each payment applied once.**
+
+| | C++ | Python | Go | Java | TypeScript |
+|---|---|---|---|---|---|
+| Normal rate after a crash, s | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 |
+| After a pause, s | 0.8 | 1.0 | 0.8 | 0.8 | 0.8 |
+| After the site's isolation, s | 1.3-1.4 | 1.3-1.4 | 1.3 | 1.3-1.4 | 1.3 |
+| CPU per payment at 1,000/s, µs | 167-193 | 444-470 | 339-396 | 830-880 | 261-287 |
+| At 20,000/s offered, µs | 12-13 | 49-51 | 46-47 | 35-52 | 47-52 |
+| Highest rate with 20,000 pending, thousands per second | 68-70 | 19-27 | 67-78 | 68-71 | 32-36 |
+| CPU per payment at that rate, µs | 4.3-4.7 | 37-52 | 32-36 | 25-28 | 34-40 |
+
+Python and TypeScript fill their one thread. C++, Go and Java reach the same rate, so that is probably the limit of the one worker, and a lower bound for them.
+
+The first version of this measurement kept one cluster for all runs, and reported recovery from a crash after 0.0 s. Virginia was on probation after its second failure, so it led no shard. That version ran at normal priority
+under a load average of 250 to 300, and had late dips of the rate that counted as recoveries of 4 to 6 s in five runs.
