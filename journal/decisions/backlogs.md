@@ -39,7 +39,7 @@ after all other packets. The network's contract already lets one lane overtake a
 
 ## An overload that ended itself
 
-On five cores of a shared machine, `transfers` kept up with 170,000/s at 21 us, but confirmed only 131,000 to 159,000/s at 26 to 30 us when 190,000/s were offered. The guess was that refused and resent sends take that time.
+On five cores, `transfers` kept up with 170,000/s at 21 us, but confirmed only 131,000 to 159,000/s at 26 to 30 us when 190,000/s were offered. The guess was that refused and resent sends take that time.
 It was wrong. On a quiet machine, the same code does not collapse (`8d3360ce`, 100,000 accounts, one run of 7 s each):
 
 | Offered per second | Confirmed | Server CPU per confirmed transfer, us | Of that: workers; front end | Generators |

@@ -78,7 +78,7 @@ among them publications on demand and the routing in the client library.
 
 **All targets are missed.** The workers gained 8 to 10%, where the replay had promised 17%: its one thread has the working sets of five workers, and so overstates page walks.
 The generators' gain did not show. The earlier build varies between machines by as much as this gain, from 17.2 to 19.0 µs at 1,100,000/s, so only alternating runs compare.
-In `transfers`, both builds kept up with 170,000/s on full cores, with a p99 excess near 100 ms. Offered 200,000/s, an earlier build confirmed only about 110,000/s. That collapse under overload was not addressed, nor measured again.
+In `transfers`, both builds kept up with 170,000/s on full cores, with a p99 excess near 100 ms. Offered 200,000/s, an earlier build confirmed only about 110,000/s. A quiet machine [showed no such collapse](backlogs.md#an-overload-that-ended-itself).
 
 ## What remains
 
