@@ -54,7 +54,9 @@ class Benchmark:
     def run_step(self, name: str, action: Callable[[], object]) -> None:
         start = time.monotonic() - self.start_time
         action()
-        self.steps.append((name, start, time.monotonic() - self.start_time))
+        end = time.monotonic() - self.start_time
+        self.steps.append((name, start, end))
+        print(f"  {name}: complete at {end:.0f} s", flush=True)
         self.send_deposits()
 
     def add_nodes(self) -> None:
