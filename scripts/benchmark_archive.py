@@ -5,10 +5,12 @@ Each case starts its own cluster, and prints its figures. docs/performance/resul
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import os
 import re
+import shutil
 import statistics
 import subprocess
 import tempfile
@@ -17,17 +19,42 @@ import time
 from collections.abc import Callable, Iterator
 from datetime import datetime
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 WARM_UP_SECONDS = 10
 SAMPLE_INTERVAL_SECONDS = 0.5
 READ_BYTES = 1 << 16
+CONSUMER_LIFETIME_SECONDS = 3
+# About 111,000 of 40 million accounts.
+SAMPLE_PREFIX = "virginia/~12"
+SPLIT_SHARDS = ("0", "1", "2", "3", "4")
 TIME_PATTERN = re.compile(rb'\{"stamp":"([0-9a-f]{16})')
 
 
 def read_cpu_seconds(process_id: int) -> float:
     fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+Rows = dict[tuple[str, str], Any]
+
+
+def get_key(row: Any) -> tuple[str, str]:
+    return row["partition"], row.get("item") or row["item_base64"]
+
+
+def apply_feed(rows: Rows, path: Path) -> int:
+    """Applies the changes under SAMPLE_PREFIX to `rows`, and returns their count."""
+    with path.open() as file:
+        changes = [change for line in file for change in json.loads(line).get("changes", [])]
+    changes = [change for change in changes if change["partition"].startswith(SAMPLE_PREFIX)]
+    for change in changes:
+        key = get_key(change)
+        if "amount" in change:
+            rows[key] = dict(rows[key], integer=str(int(rows[key]["integer"]) + int(change["amount"])))
+        else:
+            rows[key] = change
+    return len(changes)
 
 
 class FeedMeter:
@@ -79,6 +106,14 @@ class Benchmark:
         finally:
             self.run_tideline("cluster", "down", "--force", "--dir", cluster)
 
+    def change_topology(self, cluster: Path) -> None:
+        if self.arguments.change_topology:
+            time.sleep(WARM_UP_SECONDS)
+            self.run_tideline("cluster", "add-node", "oregon", "--dir", cluster)
+            self.run_tideline("split-shard", *SPLIT_SHARDS, "--timeout=5m", "--dir", cluster)
+            seconds = (datetime.now().astimezone() - self.run_start).total_seconds() - WARM_UP_SECONDS
+            print(f"  added a node and split {len(SPLIT_SHARDS)} shards in {seconds:.0f} s")
+
     def run_payments(self, cluster: Path, observe_run: Callable[[float], None]) -> None:
         """`observe_run` is called at the start of the warm-up, with the monotonic time of its end."""
         options = [f"--{name}={getattr(self.arguments, name)}" for name in ("rate", "accounts", "duration")]
@@ -88,12 +123,15 @@ class Benchmark:
             assert bench.stdout is not None
             if any(line.startswith(b"Running") for line in bench.stdout):
                 self.run_start = datetime.now().astimezone()
-                observe_run(time.monotonic() + WARM_UP_SECONDS + 1.5)
+                with concurrent.futures.ThreadPoolExecutor() as executor:
+                    topology_change = executor.submit(self.change_topology, cluster)
+                    observe_run(time.monotonic() + WARM_UP_SECONDS + 1.5)
+                topology_change.result()
             bench.communicate()
             if bench.returncode != 0:
                 raise SystemExit("`tideline bench` has failed")
         result = json.loads((self.directory / "result.json").read_text())
-        excess = " ".join(f"{name} {float(result['excess_ms'][name]):.1f}" for name in ("p50", "p99", "p999"))
+        excess = " ".join(f"{name} {value}" for name, value in result["excess_ms"].items())
         cpu = result["cpu_us_per_transaction"]["servers"]
         print(f"  {result['confirmed_per_second']:.0f}/s; excess in ms: {excess}; node CPU {cpu:.1f} us")
 
@@ -165,6 +203,50 @@ class Benchmark:
         )
         print(f"  backup: {backup_seconds:.1f} s; restore from it: {seconds:.1f} s")
 
+    def export_sample(self, cluster: Path) -> tuple[str, Rows]:
+        """Returns the cursor of a snapshot, and its rows under SAMPLE_PREFIX."""
+        cursor_file = self.directory / "cursor"
+        options = [f"--prefix={SAMPLE_PREFIX}", f"--cursor-file={cursor_file}", "--timeout=120"]
+        lines = self.run_tideline("export", "--dir", cluster, *options).splitlines()[1:-1]
+        return cursor_file.read_text().strip(), {get_key(row): row for row in map(json.loads, lines)}
+
+    def run_replay(self) -> None:
+        """Compares an export during the load with a replay of the feed, and with a restore to its instant."""
+        output_file = self.directory / "feed.jsonl"
+        feed = ["feed", f"--prefix={SAMPLE_PREFIX}", f"--output={output_file}", "--timeout=120"]
+        deposit = ["add", "tokyo/resent", "count", "1", "--id=resent"]
+        exports: list[tuple[str, Rows]] = []
+
+        def restart_consumers(start_time: float) -> None:
+            self.run_tideline(*deposit, "--dir", cluster)
+            exports.append(self.export_sample(cluster))
+            while time.monotonic() < start_time + self.arguments.duration * 3 / 4:
+                with self.start_tideline(*feed, "--dir", cluster, "--from", exports[0][0]):
+                    time.sleep(CONSUMER_LIFETIME_SECONDS)
+            exports.append(self.export_sample(cluster))
+
+        with self.run_cluster("source", "--archive", self.archive) as cluster:
+            self.run_payments(cluster, restart_consumers)
+            (start_cursor, rows), (end_cursor, expected_rows) = exports
+            self.run_tideline(*feed, "--dir", cluster, "--from", start_cursor, "--until", end_cursor)
+            end_time = time.monotonic()
+            while self.read_restorable_age() > time.monotonic() - end_time:
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+        change_count = apply_feed(rows, output_file)
+        if change_count == 0 or rows != expected_rows:
+            raise SystemExit(f"the replay of {change_count} changes differs from the export")
+        print(f"  the replay of {change_count} changes equals the export of {len(rows)} rows", flush=True)
+        shutil.rmtree(cluster)
+        options = [f"--from={self.archive}", f"--at={end_cursor}"]
+        seconds = self.time_tideline("restore", *options, "--dir", self.directory / "restored")
+        with self.run_cluster("restored") as cluster:
+            if self.export_sample(cluster)[1] != expected_rows:
+                raise SystemExit("the restored rows differ from the export")
+            self.run_tideline(*deposit, "--dir", cluster)
+            if int(self.run_tideline("get", "tokyo/resent", "count", "--dir", cluster)) != 1:
+                raise SystemExit("the restored cluster has applied a resend")
+        print(f"  the restore to that instant took {seconds:.1f} s, and equals the export")
+
     def run_import(self) -> None:
         """It loads a quarter of the accounts, each with two rows."""
         sites = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
@@ -183,7 +265,7 @@ class Benchmark:
 
 
 def main() -> None:
-    cases = ["plain", "backup", "ordered", "unordered", "import"]
+    cases = ["plain", "backup", "ordered", "unordered", "replay", "import"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--program", default="build/tideline")
@@ -191,6 +273,9 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, default=40_000_000)
     parser.add_argument("--duration", type=int, default=20, help="measured seconds")
     parser.add_argument("--fault", help="a fault of `tideline bench`, such as site-loss")
+    parser.add_argument(
+        "--change-topology", action="store_true", help="add a node and split shards during the load"
+    )
     arguments = parser.parse_args()
     for case in arguments.cases:
         print(case, flush=True)

@@ -9,6 +9,7 @@ It fails unless every arrival is confirmed, the audit passes and resends of earl
 
 import argparse
 import json
+import math
 import shutil
 import subprocess
 import tempfile
@@ -135,17 +136,18 @@ class Benchmark:
     def print_result(self) -> None:
         result = json.loads(self.result_file.read_text())
         for name, start, end in self.steps:
-            p99s = sorted(float(p99) for seconds, p99 in list_excess_p99s(result) if start <= seconds < end)
+            p99s = sorted(p99 for seconds, p99 in list_excess_p99s(result) if start <= seconds < end)
             excess = (
                 f"median {p99s[len(p99s) // 2]:.1f} ms, highest {p99s[-1]:.1f} ms" if p99s else "not measured"
             )
             print(f"  {name}: {end - start:.1f} s; p99 excess per 250 ms: {excess}")
-        excess = " ".join(f"{name} {float(result['excess_ms'][name]):.1f}" for name in ("p50", "p99", "p999"))
+        excess = " ".join(f"{name} {value}" for name, value in result["excess_ms"].items())
         print(f"  whole run: {result['confirmed_per_second']:.0f}/s; excess in ms: {excess}")
         if self.steps[-1][2] > self.arguments.duration:
             raise SystemExit("the steps have outlasted the load; raise --duration")
         if not result["all_confirmed"]:
-            raise SystemExit("not every arrival was confirmed")
+            counts = {name: result["counts"][name] for name in ("abandoned", "unknown_outcomes", "dropped")}
+            raise SystemExit(f"unconfirmed arrivals: {counts}; causes: {result['failed_sends_by_cause']}")
 
     def run_case(self, case: str) -> None:
         try:
@@ -158,11 +160,13 @@ class Benchmark:
             self.run_tideline("cluster", "down", "--force")
 
 
-def list_excess_p99s(result: Any) -> list[tuple[float, float | str]]:
-    series = result["time_series"]
-    return [
-        (entry["time_s"], entry["excess_p99_ms"]) for entry in series if entry["excess_p99_ms"] is not None
-    ]
+def parse_latency(value: float | str) -> float:
+    return math.inf if value == "infinite" else float(value)
+
+
+def list_excess_p99s(result: Any) -> list[tuple[float, float]]:
+    series = [entry for entry in result["time_series"] if entry["excess_p99_ms"] is not None]
+    return [(entry["time_s"], parse_latency(entry["excess_p99_ms"])) for entry in series]
 
 
 def main() -> None:
@@ -174,7 +178,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=250_000)
     parser.add_argument("--accounts", type=int, default=40_000_000)
     parser.add_argument(
-        "--duration", type=int, default=180, help="seconds of load, which must cover all steps"
+        "--duration", type=int, default=400, help="seconds of load, which must cover all steps"
     )
     parser.add_argument(
         "--cluster-option", action="append", default=[], help="an option of `tideline cluster up`"
