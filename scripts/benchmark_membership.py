@@ -143,11 +143,11 @@ class Benchmark:
             print(f"  {name}: {end - start:.1f} s; p99 excess per 250 ms: {excess}")
         excess = " ".join(f"{name} {value}" for name, value in result["excess_ms"].items())
         print(f"  whole run: {result['confirmed_per_second']:.0f}/s; excess in ms: {excess}")
-        if self.steps[-1][2] > self.arguments.duration:
-            raise SystemExit("the steps have outlasted the load; raise --duration")
         if not result["all_confirmed"]:
             counts = {name: result["counts"][name] for name in ("abandoned", "unknown_outcomes", "dropped")}
             raise SystemExit(f"unconfirmed arrivals: {counts}; causes: {result['failed_sends_by_cause']}")
+        if self.steps[-1][2] > self.arguments.duration:
+            raise SystemExit("the steps have outlasted the load; raise --duration")
 
     def run_case(self, case: str) -> None:
         try:
