@@ -73,7 +73,7 @@ Sizes are the sums over all five nodes, in MiB. The load began at about second 3
 
 The **settings** are the policy with its version, and the clocks of the last requested purge and erasure. Two settings merge by their maxima. The commands read them from all nodes through
 the service `Retention`, and send new ones to all leaders. Each leader passes its settings to the next shard every second, so a command that dies halfway still reaches all.
-The same message tells how long ago any leader got a write without a request time. For a minute after one, every node refuses to start a retention of request ids. Only a restart of all leaders at once forgets it.
+The same message tells how long ago any leader got a write without a request time. For a minute after one, every node refuses to start a retention of request ids. The log [has the time too](../bugs/untimed-writes-after-a-restart.md).
 
 A leader logs a `Retention` record with the settings and its **horizons**, under a new clock. It is the last change of its epoch, so replicas pass the horizons to their stores between epochs.
 

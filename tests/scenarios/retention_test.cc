@@ -1,3 +1,4 @@
+#include "protocol/replica.h"
 #include "scenarios/request_id_scenario.h"
 
 namespace tideline::sim {
@@ -258,6 +259,30 @@ TEST_F(Retention, ShardThatMissesThePolicyGetsItFromAnother) {
   remove_link_fault(fault);
   run_for(3s);
   EXPECT_EQ(execute_request(kSingapore, {make_add(singapore_wallet_, 1)}), "expired");
+}
+
+TEST_F(Retention, WriteWithoutATimeIsRememberedAfterARestartOfAllLeaders) {
+  const auto get_write_age = [&] {
+    std::optional<Duration> age;
+    get_node(kOregon).get_process()->post_input(kOregon, [&](Worker& worker) {
+      age = worker.find_replica(kOregon)->get_leader()->get_retention().get_untimed_write_age();
+    });
+    run_for(10ms);
+    return age.value_or(Duration::max());
+  };
+  run_for(kUntimedWriteWindow + 10s);
+  ASSERT_EQ(send_once(kVirginia, make_payment(get_wall_clock())), "committed");
+  ASSERT_GE(get_write_age(), kUntimedWriteWindow);
+
+  ASSERT_EQ(execute_request(kVirginia, {make_add(virginia_wallet_, 1)}), "committed");
+  run_for(20s);
+  restart_all_nodes();
+  heal_and_settle();
+  run_for(2s);
+  EXPECT_GT(get_write_age(), 10s);
+  EXPECT_LT(get_write_age(), kUntimedWriteWindow);
+  run_for(kUntimedWriteWindow);
+  EXPECT_GE(get_write_age(), kUntimedWriteWindow);
 }
 
 }  // namespace

@@ -248,7 +248,7 @@ absl::Cord LogState::encode_state() const {
     bytes.clear();
   };
   append_encoded(bytes, next_record_id_, clock_, epoch_decoder_.encode_state());
-  if (retention_.horizons != Horizons() || !ownership_.is_default())
+  if (retention_.horizons != Horizons() || retention_.untimed_write_clock != 0 || !ownership_.is_default())
     append_encoded(bytes, kSectionMarker, retention_);
   if (!ownership_.is_default()) append_encoded(bytes, kSectionMarker, ownership_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {

@@ -125,8 +125,10 @@ struct RetentionRecord {
   // The RetentionSettings::erasure_clock whose results must expire before the next purge.
   uint64_t awaited_erasure_clock = 0;
   Horizons horizons;
+  // The time of day of a recent write without a request time, or 0. See RetentionKeeper.
+  uint64_t untimed_write_clock = 0;
 
-  TIDELINE_FIELDS(settings, trusted_clock, awaited_erasure_clock, horizons)
+  TIDELINE_FIELDS(settings, trusted_clock, awaited_erasure_clock, horizons, untimed_write_clock)
 };
 
 // Gives `partitions` to the new shard `child`. No open or later record uses them.

@@ -8,11 +8,14 @@ namespace {
 
 constexpr Duration kUpdateInterval = std::chrono::seconds(1);
 constexpr Duration kMaxHopDelay = std::chrono::milliseconds(150);
+// A write without a request time may be this much later than RetentionRecord::untimed_write_clock.
+constexpr Duration kUntimedWriteLogInterval = std::chrono::seconds(5);
 
 }  // namespace
 
 void RetentionKeeper::resume_from_state(const LogState& state) {
   record_ = state.get_retention();
+  inherited_write_clock_ = record_.untimed_write_clock;
   check_.horizons = record_.horizons;
   check_.min_stamp_clock = builder_.get_clock();
 }
@@ -31,7 +34,7 @@ void RetentionKeeper::handle_update(const RetentionUpdate& update) {
 void RetentionKeeper::on_heartbeat() {
   const Time now = clock_.now;
   check_.min_stamp_clock = builder_.get_clock();
-  if (std::exchange(check_.has_untimed_write, false)) record_untimed_write(now);
+  if (check_.has_untimed_write) take_untimed_write();
   if (now >= next_update_time_) send_update();
   if (is_scope_requested()) request_record();
   if (record_.settings == RetentionSettings()) return;
@@ -52,7 +55,23 @@ void RetentionKeeper::on_heartbeat() {
 
 std::optional<Duration> RetentionKeeper::get_untimed_write_age() const {
   if (check_.has_untimed_write) return Duration(0);
-  return untimed_write_time_ ? std::optional(clock_.now - *untimed_write_time_) : std::nullopt;
+  std::optional<Duration> age;
+  if (untimed_write_time_) age = clock_.now - *untimed_write_time_;
+  const Duration inherited_age = Duration(clock_.wall_clock) - Duration(inherited_write_clock_);
+  // A time from the far future would prevent a retention until then.
+  if (inherited_write_clock_ == 0 || inherited_age < -kUntimedWriteWindow) return age;
+  return std::clamp(inherited_age - kUntimedWriteLogInterval, Duration(0), age.value_or(Duration::max()));
+}
+
+void RetentionKeeper::take_untimed_write() {
+  check_.has_untimed_write = false;
+  record_untimed_write(clock_.now);
+  const Duration logged_age = Duration(clock_.wall_clock) - Duration(record_.untimed_write_clock);
+  if (record_.horizons.request_ids.clock != 0 || clock_.wall_clock == 0 ||
+      std::chrono::abs(logged_age) < kUntimedWriteLogInterval)
+    return;
+  record_.untimed_write_clock = clock_.wall_clock;
+  is_record_changed_ = true;
 }
 
 void RetentionKeeper::record_untimed_write(Time time) {
@@ -76,8 +95,9 @@ void RetentionKeeper::request_record() {
   builder_.take_position();
 }
 
-void RetentionKeeper::append_record() {
+void RetentionKeeper::advance_record() {
   is_record_due_ = false;
+  is_record_changed_ = true;
   // The shard's own clock would stay in the future after the wall clocks have been there.
   advance_horizons(clock_.wall_clock, clock_.now - std::exchange(last_advance_time_, clock_.now), record_,
                    peer_trusted_clock_);
@@ -88,7 +108,6 @@ void RetentionKeeper::append_record() {
   record_.horizons.clock = builder_.create_stamp(0).clock;
   // The templates of a checkpoint can contain the values of recent records.
   if (record_.horizons.purge != check_.horizons.purge) builder_.discard_templates();
-  builder_.append_record(record_);
   check_.horizons = record_.horizons;
 }
 

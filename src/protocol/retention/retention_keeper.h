@@ -29,7 +29,9 @@ class RetentionKeeper {
   // Must directly precede the sealing of an epoch. New horizons thus never govern a write of their own epoch,
   // and replicas can pass them to their stores between epochs.
   void complete_epoch() {
-    if (is_record_due_ || is_scope_requested()) append_record();
+    if (check_.has_untimed_write) take_untimed_write();
+    if (is_record_due_ || is_scope_requested()) advance_record();
+    if (std::exchange(is_record_changed_, false)) builder_.append_record(record_);
   }
 
   // Returns how long ago this leader, or one before it in the ring, last got a write without a request time.
@@ -37,10 +39,12 @@ class RetentionKeeper {
 
  private:
   bool is_scope_requested() const { return !check_.requested_scope.plain_prefixes.empty(); }
+  // Clears ExpiryCheck::has_untimed_write, and logs the time if the last record has a much earlier one.
+  void take_untimed_write();
   void record_untimed_write(Time time);
   void send_update();
   void request_record();
-  void append_record();
+  void advance_record();
 
   const WorkerClock& clock_;
   LeaderRouter& router_;
@@ -50,7 +54,11 @@ class RetentionKeeper {
   ExpiryCheck& check_;
   // The next record to log.
   RetentionRecord record_;
+  // The next epoch must advance the horizons.
   bool is_record_due_ = false;
+  bool is_record_changed_ = false;
+  // RetentionRecord::untimed_write_clock of the earlier leaders.
+  uint64_t inherited_write_clock_ = 0;
   Time last_advance_time_;
   Time next_advance_time_ = Time::min();
   // The highest trusted clock of another shard.
