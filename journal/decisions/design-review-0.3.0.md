@@ -50,6 +50,6 @@ and names in lower case are planted bugs.
 | A released node raises its bound and term, and syncs before it deletes | `Worker::State::delete_replica`, `ReplicaManager::post_change` | `release_without_bound` | Holds |
 | It ignores a release if its log ends later | `Replica::accepts_release` | `release_later_log` | Holds |
 | Nodes without a copy apply releases too | `follow_placement` | `release_only_copies` | Holds |
-| A disk fault ends at a durable epoch that names no other incarnation | `advance_admission`, `Arbiters::handle_request` | | Holds for copies. An arbiter drops its mark of a loss one step earlier, at the durable joint membership. The mark only detects faults at two sites, which are outside the fault model. |
+| A disk fault ends at a durable epoch that names no other incarnation | `advance_admission`, `Arbiters::handle_request` | | Held for copies. An arbiter dropped its mark of a loss one step earlier, at the durable joint membership, and now waits for the final one. The mark only detects faults at two sites. |
 | A vote counts only from a process that was heard before the election | `Election::handle_successor_vote` | `reuse_successor_vote`, `ignore_voter_log` | The design has no unrequested vote. One is sent and accepted only within a quorum of listed incarnations, which have forgotten nothing, and still names the candidate's process. |
 | A leader ignores an older topology | `plan_copy_change` | | Holds |

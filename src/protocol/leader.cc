@@ -41,7 +41,7 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
       idle_schedule_(services.topology.shards.size(), services.options.heartbeat_interval),
       retention_(services.clock, router_, services.topology, builder_, replica.applier.get_state(),
                  executor_.get_expiry_check()),
-      splits_(replica, builder_, executor_, term_id_),
+      splits_(replica, quorum_, builder_, executor_, term_id_),
       next_seal_(context_.clock.now) {
   synchronize_links();
   for (const QuorumReply& vote : replica.election.get_peer_votes()) {
@@ -256,13 +256,24 @@ void Leader::on_heartbeat() {
 void Leader::check_quorum() {
   const Duration timeout = kQuorumTimeoutFactor * context_.options.election_timeout;
   const auto has_direct_contact = [&](const FollowerLink& link) {
-    return context_.clock.now - link.get_last_contact() <
-           timeout + 2 * context_.cluster_view.get_round_trip(link.get_node());
+    // A learner may be at the leader's own site.
+    const auto& nodes = context_.topology.nodes;
+    return nodes[link.get_node()].site != nodes[context_.node].site &&
+           context_.clock.now - link.get_last_contact() <
+               timeout + 2 * context_.cluster_view.get_round_trip(link.get_node());
   };
-  const bool has_contact = std::ranges::any_of(links_, has_direct_contact) && quorum_.has_contact(timeout);
+  const bool is_isolated = !replica_.has_link_to_peer();
+  if (is_isolated) last_isolation_time_ = context_.clock.now;
+  // The first status of a copy that has just returned is still on its way.
+  const bool is_reconnecting =
+      !is_isolated && last_isolation_time_ > context_.clock.now - context_.options.election_timeout;
+  const bool has_contact =
+      (is_reconnecting || std::ranges::any_of(links_, has_direct_contact)) && quorum_.has_contact(timeout);
   if (has_contact && !is_cut_off()) return;
   replica_.report_event(has_contact ? "cannot replicate to either follower" : "lost contact with a quorum");
   replica_.election.step_down();
+  // It campaigns only with a link, and a copy that returns from a reboot may need this log.
+  if (is_isolated) replica_.election.expire_timer();
 }
 
 void Leader::handle_move_request(const MoveRequest& request) {

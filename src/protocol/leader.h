@@ -136,6 +136,8 @@ class Leader : private OpenRecordVisitor {
   RetentionKeeper retention_;
   SplitKeeper splits_;
   Time next_seal_;
+  // The last heartbeat without a link to another copy.
+  Time last_isolation_time_ = Time::min();
   // LeaderStatus::catch_up_index of the previous leader, which stands for the copies that have not answered.
   const EpochIndex inherited_catch_up_index_ =
       context_.cluster_view.get_leader(replica_.shard).status.catch_up_index;

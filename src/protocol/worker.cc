@@ -150,14 +150,16 @@ class Worker::State {
     schedule.activate_replica(shard);
     return replicas_by_shard_[shard];
   }
-  size_t count_unreleased_shards() const {
-    size_t count = 0;
+  void count_pending_shards(WorkerStatus& status) const {
     for (ShardId shard = 0; is_shard(shard); ++shard) {
-      if (is_own_shard(shard) && replicas_by_shard_[shard] == nullptr && !removed_shards.contains(shard) &&
-          !released_shards_.contains(shard))
-        ++count;
+      if (!is_own_shard(shard)) continue;
+      status.lagging_replica_count += restart_readiness.is_lagging(shard) ? 1 : 0;
+      if (replicas_by_shard_[shard] != nullptr) {
+        status.needed_replica_count += restart_readiness.is_needed(shard) ? 1 : 0;
+      } else if (!removed_shards.contains(shard) && !released_shards_.contains(shard)) {
+        ++status.unreleased_shard_count;
+      }
     }
-    return count;
   }
   size_t get_queued_send_count() const { return submit_queue_.get_send_count(); }
 
@@ -217,6 +219,8 @@ class Worker::State {
   std::set<ShardId> removed_shards;
   // The replicas that are being created. Each waits for the storage, and then for the sync of its vote state.
   std::map<ShardId, std::optional<ReplicaDisk>> new_disks;
+  // The calls of Worker::remove_replica that wait for the next new replica of their shard.
+  std::map<ShardId, std::function<void()>> deferred_removals;
   ReadServer read_server;
   SnapshotGateway snapshot_gateway;
   RestartReadiness restart_readiness;
@@ -335,6 +339,10 @@ class Worker::State {
       if (!vote_state) return false;
       host_.report_event(shard, vote_state->term, "created a replica");
       add_later_replica({shard, disk->store, disk->checkpoint, {*vote_state, disk->log.epochs}});
+      if (const auto removal = deferred_removals.extract(shard)) {
+        remove_replica(shard);
+        removal.mapped()();
+      }
       return true;
     });
   }
@@ -740,10 +748,13 @@ void Worker::delete_empty_replica(ShardId shard) {
   if (replica != nullptr && replica->get_log().get_last_index() == 0) state_->delete_replica(shard, {});
 }
 
-bool Worker::remove_replica(ShardId shard) {
-  if (find_replica(shard) == nullptr) return false;
-  state_->remove_replica(shard);
-  return true;
+void Worker::remove_replica(ShardId shard, std::function<void()> on_removed) {
+  if (find_replica(shard) != nullptr) {
+    state_->remove_replica(shard);
+    on_removed();
+  } else if (!state_->removed_shards.contains(shard)) {
+    state_->deferred_removals[shard] = std::move(on_removed);
+  }
 }
 
 void Worker::add_replica(ReplicaDisk disk) {
@@ -769,17 +780,10 @@ WorkerStatus Worker::get_status() const {
                       .pending_send_count = state_->get_pending_send_count(),
                       .snapshot_read_count = state_->read_server.get_read_count(),
                       .pin_count = state_->read_server.get_pins().get_count()};
-  for (const auto& replica : state_->replicas) {
-    status.replicas.push_back(replica->get_status());
-    if (status.replicas.back().is_learner) continue;
-    status.lagging_replica_count += state_->restart_readiness.has_caught_up(replica->get_shard()) ? 0 : 1;
-    status.needed_replica_count += state_->restart_readiness.is_needed(replica->get_shard()) ? 1 : 0;
-  }
-  status.unreleased_shard_count = state_->count_unreleased_shards();
-  for (const ShardId shard : state_->removed_shards) {
+  for (const auto& replica : state_->replicas) status.replicas.push_back(replica->get_status());
+  for (const ShardId shard : state_->removed_shards)
     status.replicas.push_back({.shard = shard, .is_recovering = true});
-    ++status.lagging_replica_count;
-  }
+  state_->count_pending_shards(status);
   for (ShardId shard = 0; shard < services.topology.shards.size(); ++shard) {
     const ClusterView::Leader& leader = services.cluster_view.get_leader(shard);
     const bool has_leader = services.cluster_view.has_leader(shard, services.clock.now);

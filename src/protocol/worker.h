@@ -6,6 +6,7 @@
 // cost less per transaction.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -89,8 +90,10 @@ class Worker {
   // Makes way for the child of a split, if the replica of `shard` has no checkpoint and no epoch.
   void delete_empty_replica(ShardId shard);
   // Destroys the replica of `shard` as a crash would, but submits its log records first. The worker no longer
-  // uses its store, and reports the replica as recovering. Returns false if it has none.
-  bool remove_replica(ShardId shard);
+  // uses its store, and reports the replica as recovering. Then it calls `on_removed`. A store can fail
+  // before its replica has reached the worker, so without a replica this applies to the next one that is
+  // created.
+  void remove_replica(ShardId shard, std::function<void()> on_removed);
   // Adds a replica that the storage has created, or has emptied after remove_replica. Only in the latter case
   // does the vote state of `disk` count. Peers take the replica for a new process.
   void add_replica(ReplicaDisk disk);

@@ -152,6 +152,37 @@ TEST_F(ArbiterBehindRelay, GetsNoSlotFromALeaderThatCannotReplicate) {
     EXPECT_FALSE(cluster_->get_monitor().was_arbiter(node, kVirginia));
 }
 
+// The parameters are the node that is down, and the one that reboots.
+class RebootBesideOutage : public Scenario, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.has_relays = true; }
+};
+
+TEST_P(RebootBesideOutage, ShardsConfirmSoonAfterTheStart) {
+  const auto absent_node = static_cast<NodeId>(std::get<0>(GetParam()));
+  const auto rebooted_node = static_cast<NodeId>((absent_node + std::get<1>(GetParam())) % kSiteCount);
+  get_node(absent_node).crash_process();
+  run_for(10s);
+  get_node(rebooted_node).cut_power();
+  run_for(3s);
+  std::map<ShardId, size_t> epoch_counts;
+  for (ShardId shard = 0; shard < kSiteCount; ++shard)
+    epoch_counts[shard] = cluster_->get_monitor().get_last_synced_index(shard);
+  get_node(rebooted_node).start_process();
+  const Time start_time = environment_.get_time();
+  wait_until([&] {
+    std::erase_if(epoch_counts, [&](const auto& entry) {
+      return cluster_->find_leader(entry.first) != kNoNode &&
+             get_leader_status(entry.first).applied_index > entry.second;
+    });
+    return epoch_counts.empty();
+  });
+  EXPECT_LT(environment_.get_time() - start_time, 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, RebootBesideOutage,
+                         testing::Combine(testing::Range(0, kSiteCount), testing::Range(1, kSiteCount)));
+
 // Frankfurt is down, and Tokyo holds its slot in the shard of Virginia and Oregon.
 class Arbiter : public Scenario {
  protected:
@@ -224,6 +255,12 @@ TEST_F(Arbiter, ReturnsTheSlotAtOnce) {
   run_for(2s);
   for (const NodeId node : {kOregon, kTokyo}) get_node(node).crash_process();
   expect_deposit_within(1s);
+}
+
+TEST_F(Arbiter, AbsentCopyReportsItsRecoveryFromAnEmptyDisk) {
+  get_node(kFrankfurt).replace_disk({});
+  heal_and_settle();
+  EXPECT_EQ(get_node(kFrankfurt).get_counters().replicas_recovered, 3);
 }
 
 TEST_F(Arbiter, IsReplacedIfItFailsToo) {

@@ -134,6 +134,23 @@ TEST_F(Move, IsRepeatedOnADiskThatIsRestoredFromBeforeIt) {
   deposit_one();
 }
 
+TEST_F(Move, ReturnsToADiskThatIsRestoredFromWhileItWasAway) {
+  move_copies({kVirginia, kOregon, kTokyo});
+  wait_until([&] { return !has_copy(kFrankfurt); });
+  const Disk backup = get_node(kFrankfurt).get_disk();
+  get_node(kFrankfurt).cut_power();
+  get_node(kFrankfurt).start_process();
+  run_for(2s);
+  move_copies({kVirginia, kOregon, kFrankfurt});
+  run_for(2s);
+  get_node(kFrankfurt).replace_disk(backup);
+  get_node(kFrankfurt).start_process();
+  run_for(5s);
+  ASSERT_EQ(get_node(kFrankfurt).get_process()->get_exit_reason(), "");
+  get_node(kOregon).crash_process();
+  deposit_one();
+}
+
 TEST_F(Move, OfTheHomeCopyTakesOneHandoverAndAbortsNothing) {
   const Counters before = get_counters();
   cluster_->set_replicas(kVirginia, {kSecondVirginia, kOregon, kFrankfurt});
@@ -181,6 +198,40 @@ TEST_F(Move, ContinuesUnderTheNextLeader) {
   wait_for_new_leader(kVirginia, kVirginia);
   remove_link_fault(fault);
   await_placement({kVirginia, kOregon, kTokyo});
+  deposit_one();
+}
+
+TEST_F(Move, LeaderThatReachesOnlyALearnerAtItsOwnSiteStepsDown) {
+  cluster_->set_replicas(kVirginia, {kSecondVirginia, kOregon, kFrankfurt});
+  wait_until([&] { return cluster_->find_leader(kVirginia) == kSecondVirginia; });
+  add_link_fault({.senders = {kOregon, kFrankfurt}, .receivers = {kSecondVirginia}, .loss_rate = 1});
+  run_for(10s);
+  EXPECT_THAT(cluster_->find_leader(kVirginia), AnyOf(kOregon, kFrankfurt));
+  deposit_one();
+}
+
+TEST_F(Move, LeaderThatReachesOnlyItsLearnerInBothDirectionsStepsDown) {
+  cluster_->set_replicas(kVirginia, {kVirginia, kOregon, kTokyo});
+  wait_until([&] { return get_placement().copies.size() > kReplicaCount; });
+  // The learner relays to neither follower.
+  for (NodeId node = 0; node < 2 * kSiteCount; ++node) {
+    if (node == kVirginia || node == kTokyo) continue;
+    node == kOregon ? block_link(kVirginia, node) : block_link(node, kVirginia);
+    if (node == kOregon || node == kFrankfurt) block_link(node, kTokyo);
+  }
+  wait_for_new_leader(kVirginia, kVirginia);
+  deposit_one();
+}
+
+TEST_F(Move, OutgoingLeaderStaysWhileNoOtherCopyReachesASecondOne) {
+  for (const NodeId node : {kOregon, kFrankfurt}) block_link(kSecondVirginia, node);
+  block_link(kOregon, kFrankfurt);
+  cluster_->set_replicas(kVirginia, {kSecondVirginia, kOregon, kFrankfurt});
+  wait_until([&] { return get_counters().copies_moved == 1; });
+  const Term term = get_leader_status(kVirginia).term;
+  run_for(10s);
+  ASSERT_EQ(cluster_->find_leader(kVirginia), kVirginia);
+  EXPECT_EQ(get_leader_status(kVirginia).term, term);
   deposit_one();
 }
 

@@ -25,6 +25,14 @@ TEST(PeerChannel, ReplacedProcessIsChosenAgainOnlyByAReplyAndRepeatsNoFrame) {
   EXPECT_EQ(channel.make_header(Lane::kReplication).receiver, 1);
 }
 
+TEST(LinkMonitor, ForgetsTheRoundTripOfAPauseOnceTheLinkIsDisconnected) {
+  const Topology topology{.sites = {{"a"}, {"b"}}, .nodes = {{"a-1", 0}, {"b-1", 1}}};
+  LinkMonitor monitor(topology, 0);
+  monitor.record_reply(1, {.is_running = true}, std::chrono::seconds(15), make_time(20));
+  EXPECT_EQ(monitor.update_links(make_time(20))[1].round_trip, std::chrono::seconds(15));
+  EXPECT_LT(monitor.update_links(make_time(21))[1].round_trip, std::chrono::seconds(1));
+}
+
 class IdleSessionHost : public SessionHost {
   void send_frame(NodeId /*receiver*/, std::string /*frame*/) override {}
   void start_workers() override {}

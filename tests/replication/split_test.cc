@@ -217,6 +217,30 @@ TEST_F(Split, ARequestThatHasExpiredOnTheParentStaysExpired) {
   EXPECT_EQ(await_answer(cluster_->submit_transaction(kVirginia, payment)), "expired");
 }
 
+TEST_F(Split, ChildOfARebootedClusterNeedsOnlyTwoCopies) {
+  request_split(kVirginia);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.cut_power();
+    node.join_cluster(cluster_->get_confirmed_topology());
+  }
+  cluster_->heal_faults();
+  wait_until([&] { return get_node(kVirginia).get_disk().has_replica(kChild); });
+  get_node(kFrankfurt).crash_process();
+  wait_for_child();
+}
+
+TEST_F(Split, RebuildsAChildWhoseStoreFailsBeforeItReachesItsWorker) {
+  create_accounts();
+  request_split(kVirginia);
+  wait_until([&] { return get_node(kOregon).get_process()->get_topology().shards.size() > kChild; });
+  run_for(1ms);
+  ASSERT_FALSE(get_node(kOregon).get_replica_status(kChild));
+  get_node(kOregon).get_process()->get_worker(kChild).rebuild_replica(kChild);
+  wait_for_child();
+  heal_and_settle();
+  EXPECT_EQ(get_node(kOregon).get_counters().snapshots_installed, 1);
+}
+
 // The parameter is the time from the request to the fault, in milliseconds.
 class InterruptedSplit : public Split, public testing::WithParamInterface<int> {
  protected:
@@ -241,6 +265,24 @@ TEST_P(InterruptedSplit, SurvivesAPowerLossOfAllNodes) {
   wait_for_child();
 }
 
+// The parameter is the time from the start of the move to the split, in milliseconds.
+class SplitDuringMove : public Split, public testing::WithParamInterface<int> {};
+
+TEST_P(SplitDuringMove, TakesBothShardsToTheNewCopies) {
+  start_checked_load();
+  const std::vector<Key> accounts = create_accounts();
+  const ReplicaNodes replicas{kTokyo, kOregon, kFrankfurt};
+  cluster_->set_replicas(kVirginia, replicas);
+  run_for(std::chrono::milliseconds(GetParam()));
+  ASSERT_TRUE(get_node(kVirginia).get_disk().has_replica(kVirginia));
+  request_split(kVirginia);
+  wait_for_child();
+  wait_until([&] { return cluster_->find_leader(kChild) == kTokyo; });
+  wait_until([&] { return get_node(kVirginia).get_disk().replica_shards->size() == 2; });
+  for (const Key& account : accounts) EXPECT_EQ(read_values({account}), "10");
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, SplitDuringMove, testing::Range(0, 1500, 300));
 INSTANTIATE_TEST_SUITE_P(Steps, InterruptedSplit, testing::Range(200, 1000, 150));
 
 }  // namespace

@@ -67,5 +67,40 @@ TEST_F(RestartReadinessScenario, RestartedNodeCountsOnlyOnceItHasTheEpochsThatIt
   wait_until([&] { return are_all_nodes_ready(); });
 }
 
+TEST_F(RestartReadinessScenario, NodeHasNotCaughtUpWhileItLacksACopyThatHasMovedToIt) {
+  // It has no other copy that could be behind.
+  cluster_->set_replicas(kOregon, {kOregon, kVirginia, kFrankfurt});
+  cluster_->set_replicas(kTokyo, {kVirginia, kSingapore, kOregon});
+  cluster_->set_replicas(kSingapore, {kSingapore, kOregon, kFrankfurt});
+  heal_and_settle();
+  const Disk backup = get_node(kTokyo).get_disk();
+  cluster_->set_replicas(kVirginia, {kVirginia, kOregon, kTokyo});
+  heal_and_settle();
+  get_node(kTokyo).replace_disk(backup);
+  get_node(kTokyo).set_disk_stalled(true);
+  get_node(kTokyo).start_process();
+  run_for(3s);
+  ASSERT_FALSE(get_node(kTokyo).get_replica_status(kVirginia));
+  EXPECT_EQ(count_lagging_replicas(kTokyo), 1);
+
+  get_node(kTokyo).set_disk_stalled(false);
+  wait_until([&] { return are_all_nodes_ready(); });
+}
+
+TEST_F(RestartReadinessScenario, CopiesAreNeededUntilTheOldVotersHaveAcceptedARepair) {
+  // Oregon keeps only its copy of Virginia's shard.
+  cluster_->set_replicas(kOregon, {kSingapore, kVirginia, kTokyo});
+  cluster_->set_replicas(kTokyo, {kTokyo, kSingapore, kVirginia});
+  heal_and_settle();
+  cluster_->set_replicas(kVirginia, {kVirginia, kOregon, kTokyo});
+  wait_until([&] { return get_node(kTokyo).get_replica_status(kVirginia).has_value(); });
+  get_node(kFrankfurt).crash_process();
+  get_node(kOregon).set_disk_stalled(true);
+  wait_until([&] { return get_leader_status(kVirginia).placement.voters.size() > kReplicaCount; });
+  run_for(2s);
+  ASSERT_GT(get_leader_status(kVirginia).placement.voters.size(), kReplicaCount);
+  EXPECT_EQ(count_needed_replicas(kOregon), 1);
+}
+
 }  // namespace
 }  // namespace tideline::sim

@@ -44,6 +44,13 @@ CopyChange replace_learner(const Membership& membership, NodeId learner) {
 
 }  // namespace
 
+bool has_link_to_other_site(const ReplicationContext& context, std::span<const NodeId> nodes) {
+  const auto& entries = context.topology.nodes;
+  return std::ranges::any_of(nodes, [&](NodeId node) {
+    return is_connected(context, node) && entries[node].site != entries[context.node].site;
+  });
+}
+
 std::optional<CopyChange> plan_copy_change(const ReplicationContext& context, ShardId shard,
                                            const Membership& membership, const MoveProgress& progress) {
   const Topology& topology = context.topology;
@@ -62,8 +69,10 @@ std::optional<CopyChange> plan_copy_change(const ReplicationContext& context, Sh
     return CopyChange{membership.copies};
   }
   if (topology.find_replica_index(shard, learner) < 0) {
-    // A leader hands over first.
-    if (learner == context.node) return std::nullopt;
+    // A leader hands over first, and keeps a learner that is its only second site.
+    if (learner == context.node ||
+        !has_link_to_other_site(context, std::span(membership.copies).first(kVoterCount)))
+      return std::nullopt;
     return replace_learner(membership, incoming_node);
   }
   const std::optional<VoterSlot> slot = find_slot(context, shard, membership);

@@ -29,6 +29,9 @@ struct MoveProgress {
   bool is_learner_healthy = false;
 };
 
+// True if one of `nodes` can be the second site of an epoch, which needs a direct link.
+bool has_link_to_other_site(const ReplicationContext& context, std::span<const NodeId> nodes);
+
 std::optional<CopyChange> plan_copy_change(const ReplicationContext& context, ShardId shard,
                                            const Membership& membership, const MoveProgress& progress);
 

@@ -53,6 +53,8 @@ class Election {
   // Campaigns in the term of `vote`, if that is open and this log has all that the voter has acknowledged.
   void handle_successor_vote(NodeId sender, const VoteReply& vote, bool can_campaign);
   void step_down();
+  // The replica starts a pre-vote as soon as it can campaign.
+  void expire_timer() { deadline_ = context_.clock.now; }
 
   // Sends what waited for a sync. If `can_campaign`, it starts a pre-vote `campaign_delay` after its timeout.
   void advance_election(bool can_campaign, Duration campaign_delay = {});

@@ -1,5 +1,7 @@
 #include "protocol/replication/follower.h"
 
+#include "protocol/replication/copy_placement.h"
+
 namespace tideline {
 namespace {
 
@@ -60,9 +62,12 @@ bool Follower::is_congested() const {
 }
 
 // The limit is below that of can_campaign, so a backlog that all copies share moves no shard, and cannot make
-// the target of a handover decline after its leader has stepped down.
+// the target of a handover decline after its leader has stepped down. A link to the learner does not suffice,
+// since a move ends with its removal.
 bool Follower::accepts_leadership() const {
-  return can_campaign() && !replica_.incarnation.is_rebuilding() &&
+  return can_campaign() &&
+         has_link_to_other_site(context_, std::span(replica_.get_membership().copies).first(kVoterCount)) &&
+         !replica_.incarnation.is_rebuilding() &&
          replica_.applier.get_store_stall_duration() < context_.options.election_timeout;
 }
 

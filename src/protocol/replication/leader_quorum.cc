@@ -13,7 +13,9 @@ LeaderQuorum::LeaderQuorum(ReplicaState& replica, EpochBuilder& builder)
 }
 
 VoterProgress& LeaderQuorum::record_contact(NodeId node, const ReplicaIdentity& identity) {
-  contact_times_[node] = context_.clock.now;
+  // A follower that does not hear its leader still sends statuses.
+  if (!contact_times_.contains(node) || context_.cluster_view.is_reachable(node))
+    contact_times_[node] = context_.clock.now;
   auto voter =
       std::ranges::find(progress_, node, [](const VoterProgress& entry) { return entry.reply.node; });
   if (voter == progress_.end() || voter->reply.identity.process != identity.process) {
@@ -158,7 +160,9 @@ void LeaderQuorum::on_heartbeat() {
     const VoterList& voters = get_membership().voters;
     const auto voter = std::ranges::find(voters, node, &Voter::node);
     request.admitted_incarnation =
-        is_membership_durable() && voter != voters.end() ? voter->incarnation : kInitialIncarnation;
+        is_membership_durable() && !get_membership().is_joint() && voter != voters.end()
+            ? voter->incarnation
+            : kInitialIncarnation;
     context_.outbox.send_message(node, replica_.shard, request);
   }
 }

@@ -34,6 +34,8 @@ class LeaderQuorum {
   EpochIndex get_watermark() const;
   // True if the nodes that have answered within `timeout`, besides their round trips, are a quorum.
   bool has_contact(Duration timeout) const { return has_contact(get_membership(), timeout); }
+  // True if the membership is durable, and the leader knows of no voter that it has yet to admit.
+  bool is_membership_current() const { return is_membership_durable() && !plan_change(); }
   // See LeaderStatus::release_index.
   EpochIndex get_release_index() const;
   PlacementStatus describe_placement() const;

@@ -34,8 +34,10 @@ bool ReplicaIncarnation::is_directory_superseded(const Membership& membership) c
   const bool has_logged_membership = log_.get_memberships().get_latest().leader.node != kNoNode;
   if (has_logged_membership || has_lost_epochs_ || !incarnations.contains_incarnation(kInitialIncarnation))
     return false;
-  // A replica that a move or a split has created starts without a membership in any directory.
-  if (context_.topology.splits.find_split(shard_) != nullptr ||
+  // A replica that a move or a split has created starts without a membership in any directory. One that
+  // replaces a first copy has the bound of that copy's release.
+  if (log_.get_vote_state().promised_end != LogEnd() ||
+      context_.topology.splits.find_split(shard_) != nullptr ||
       std::ranges::count(context_.topology.shards[shard_].get_initial_replicas(), context_.node) == 0)
     return false;
   const auto is_other_incarnation = [&](const Voter& voter) {
@@ -46,7 +48,7 @@ bool ReplicaIncarnation::is_directory_superseded(const Membership& membership) c
 }
 
 void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
-  const bool was_rebuilding = is_rebuilding();
+  bool was_rebuilding = is_rebuilding();
   if (has_lost_epochs_ && log_.get_synced_end() >= log_.get_vote_state().min_log_end)
     has_lost_epochs_ = false;
   if (log_.get_vote_state().admitted_incarnation != context_.start.get_incarnation() &&
@@ -58,6 +60,7 @@ void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
     vote_state.data_loss = DataLoss::kNone;
     log_.set_vote_state(vote_state);
     is_admission_unsynced_ = true;
+    was_rebuilding |= std::exchange(is_loss_released_, false);
   }
   if (log_.is_vote_synced()) is_admission_unsynced_ = false;
   if (!was_rebuilding || is_rebuilding()) return;
@@ -68,7 +71,7 @@ void ReplicaIncarnation::advance_admission(EpochIndex durable_index) {
 void ReplicaIncarnation::record_release(const LogEnd& position) {
   VoteState vote_state = log_.get_vote_state();
   vote_state.promise_bound(position);
-  vote_state.data_loss = DataLoss::kNone;
+  is_loss_released_ |= std::exchange(vote_state.data_loss, DataLoss::kNone) != DataLoss::kNone;
   if (vote_state != log_.get_vote_state()) log_.set_vote_state(vote_state);
 }
 

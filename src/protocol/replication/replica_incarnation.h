@@ -58,6 +58,8 @@ class ReplicaIncarnation {
   bool has_lost_epochs_;
   // Until the sync, a crash would bring back VoteState::data_loss.
   bool is_admission_unsynced_ = false;
+  // A release has cleared VoteState::data_loss, and the admission has yet to complete the recovery.
+  bool is_loss_released_ = false;
   // The last report of each peer at a waived site.
   std::map<NodeId, DataLoss> waived_peer_losses_;
   bool has_waiver_started_ = false;

@@ -1,6 +1,7 @@
 #include "protocol/replication/replica_state.h"
 
 #include "base/check.h"
+#include "protocol/replication/copy_placement.h"
 
 namespace tideline {
 namespace {
@@ -36,11 +37,8 @@ absl::InlinedVector<NodeId, kVoterCount + 1> ReplicaState::list_peers() const {
 }
 
 bool ReplicaState::has_link_to_peer() const {
-  const auto is_connected_peer = [&](NodeId node) {
-    return node != context.node && context.topology.has_node(node) && context.cluster_view.is_connected(node);
-  };
-  return std::ranges::any_of(get_membership().copies, is_connected_peer) ||
-         std::ranges::any_of(context.topology.shards[shard].replicas, is_connected_peer);
+  return has_link_to_other_site(context, get_membership().copies) ||
+         has_link_to_other_site(context, context.topology.shards[shard].replicas);
 }
 
 bool ReplicaState::is_log_stalled() const {

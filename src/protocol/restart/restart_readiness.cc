@@ -4,6 +4,14 @@
 
 namespace tideline {
 
+std::vector<NodeId> RestartReadiness::list_members(ShardId shard) const {
+  // Only a joint membership has more voters than slots. Its outgoing copy still counts.
+  const auto& voters = cluster_view_.get_leader(shard).status.voters;
+  if (voters.size() > kReplicaCount) return {voters.begin(), voters.end()};
+  const ReplicaNodes copies = list_copies(topology_, cluster_view_, shard);
+  return {copies.begin(), copies.end()};
+}
+
 void RestartReadiness::update_replica(const ReplicaStatus& status) {
   ShardState& state = shards_[status.shard];
   if (status.is_recovering || status.is_unverified || status.is_receiving_snapshot) {
@@ -25,8 +33,14 @@ void RestartReadiness::update_replica(const ReplicaStatus& status) {
 void RestartReadiness::send_reports(bool is_stopping, Outbox& outbox) const {
   std::map<NodeId, ReadinessReport> reports;
   for (const auto& [shard, state] : shards_) {
-    for (const NodeId peer : list_copies(topology_, cluster_view_, shard)) {
-      if (peer != node_)
+    // The learner needs the reports from the moment at which it takes a slot.
+    const ReplicaNodes copies = list_copies(topology_, cluster_view_, shard);
+    absl::InlinedVector<NodeId, kReplicaCount + 1> peers(copies.begin(), copies.end());
+    if (const auto& all_copies = cluster_view_.get_leader(shard).status.copies;
+        all_copies.size() > kReplicaCount)
+      peers.push_back(all_copies.back());
+    for (const NodeId peer : peers) {
+      if (peer != node_ && topology_.has_node(peer))
         reports[peer].replicas.push_back({shard, !is_stopping && now_ < state.caught_up_until});
     }
   }
@@ -40,23 +54,25 @@ void RestartReadiness::record_report(NodeId sender, const ReadinessReport& repor
   }
 }
 
-bool RestartReadiness::has_caught_up(ShardId shard) const {
+bool RestartReadiness::is_lagging(ShardId shard) const {
   const auto entry = shards_.find(shard);
-  return entry != shards_.end() && now_ < entry->second.caught_up_until;
+  return std::ranges::count(list_copies(topology_, cluster_view_, shard), node_) > 0 &&
+         (entry == shards_.end() || now_ >= entry->second.caught_up_until);
 }
 
 bool RestartReadiness::is_needed(ShardId shard) const {
   const auto entry = shards_.find(shard);
-  const ReplicaNodes copies = list_copies(topology_, cluster_view_, shard);
-  if (entry == shards_.end() || std::ranges::count(copies, node_) == 0) return false;
-  int running_count = 0;
-  int ready_count = 0;
+  if (entry == shards_.end()) return false;
+  const std::vector<NodeId> members = list_members(shard);
+  if (std::ranges::count(members, node_) == 0) return false;
+  size_t running_count = 0;
+  size_t ready_count = 0;
   for (const auto& [node, peer] : entry->second.peers) {
-    if (now_ >= peer.expiry_time || std::ranges::count(copies, node) == 0) continue;
+    if (now_ >= peer.expiry_time || std::ranges::count(members, node) == 0) continue;
     ++running_count;
     ready_count += peer.is_ready ? 1 : 0;
   }
-  return running_count > 0 && ready_count <= kReplicaCount / 2;
+  return running_count > 0 && ready_count < members.size() - 1;
 }
 
 }  // namespace tideline

@@ -27,9 +27,10 @@ class RestartReadiness {
   void send_reports(bool is_stopping, Outbox& outbox) const;
   void record_report(NodeId sender, const ReadinessReport& report);
 
-  // `shard` has a replica on this worker in both.
-  bool has_caught_up(ShardId shard) const;
-  // True if another replica of `shard` runs, but fewer than two others are ready.
+  // `shard` belongs to this worker in both. The first is true if this node has a slot's copy, and its replica
+  // is behind or does not exist yet.
+  bool is_lagging(ShardId shard) const;
+  // True if another member of `shard` runs, but not all others are ready.
   bool is_needed(ShardId shard) const;
 
  private:
@@ -48,6 +49,9 @@ class RestartReadiness {
     Time caught_up_until = Time::min();
     std::map<NodeId, PeerReplica> peers;
   };
+
+  // Returns the nodes of which the shard can spare one.
+  std::vector<NodeId> list_members(ShardId shard) const;
 
   const Topology& topology_;
   const NodeId node_;

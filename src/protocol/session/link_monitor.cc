@@ -67,7 +67,9 @@ std::vector<LinkState> LinkMonitor::update_links(Time now) {
     const Peer& peer = peers_[node];
     const bool is_linked = node == node_ || peer.is_connected(now);
     const bool needs_relay = !is_linked && topology_.has_node(node);
-    links.push_back({is_linked, peer.round_trip, needs_relay ? find_relay(node, now) : kNoNode});
+    // No later sample corrects one that includes a pause, and the timeouts of elections grow with it.
+    const Duration round_trip = is_linked ? peer.round_trip : std::min(peer.round_trip, kLinkTimeout);
+    links.push_back({is_linked, round_trip, needs_relay ? find_relay(node, now) : kNoNode});
     round_trips_ms.push_back(is_linked ? static_cast<uint32_t>(peer.round_trip / milliseconds(1) + 1) : 0);
   }
   return links;

@@ -62,8 +62,10 @@ void SplitKeeper::take_next_step() {
     return append_record(SplitDoneRecord());
   }
   if (!fence_) return raise_fence();
+  // With outdated incarnations, the child's first election would need all three copies.
+  if (!quorum_.is_membership_current() || !is_drained(*fence_)) return;
   Membership membership = replica_.get_membership();
-  if (membership.is_joint() || !is_drained(*fence_)) return;
+  TIDELINE_CHECK(!membership.is_joint());
   // The child has had no leader, and has its own placement.
   membership.leader = {};
   membership.placement_version = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/execution/executor.h"
+#include "protocol/replication/leader_quorum.h"
 #include "protocol/replication/replica_state.h"
 
 namespace tideline {
@@ -10,9 +11,11 @@ namespace tideline {
 class SplitKeeper {
  public:
   // `term_id` is that of the leader.
-  SplitKeeper(ReplicaState& replica, EpochBuilder& builder, Executor& executor, TermId term_id)
+  SplitKeeper(ReplicaState& replica, const LeaderQuorum& quorum, EpochBuilder& builder, Executor& executor,
+              TermId term_id)
       : replica_(replica),
         context_(replica.context),
+        quorum_(quorum),
         builder_(builder),
         executor_(executor),
         term_id_(term_id) {}
@@ -46,6 +49,7 @@ class SplitKeeper {
 
   ReplicaState& replica_;
   const ReplicationContext& context_;
+  const LeaderQuorum& quorum_;
   EpochBuilder& builder_;
   Executor& executor_;
   const TermId term_id_;

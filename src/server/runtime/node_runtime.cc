@@ -223,10 +223,10 @@ void NodeRuntime::wake_frontends() {
 void NodeRuntime::rebuild_replica(ShardId shard, const StorageError& damage) {
   WorkerDriver& driver = *workers_[shard_workers_[shard]];
   driver.post_task([this, shard, damage, &driver](Worker& worker) {
-    // The worker may have deleted the replica since.
-    if (!worker.remove_replica(shard)) return;
-    storage_->rebuild_store(shard, damage,
-                            [&driver](StoredReplica replica) { driver.post_replica(std::move(replica)); });
+    worker.remove_replica(shard, [this, shard, damage, &driver] {
+      storage_->rebuild_store(shard, damage,
+                              [&driver](StoredReplica replica) { driver.post_replica(std::move(replica)); });
+    });
   });
 }
 

@@ -33,13 +33,14 @@ ReplicaDisk SimulatedWorker::open_store(ShardId shard) {
 }
 
 void SimulatedWorker::rebuild_replica(ShardId shard) {
-  if (!worker_->remove_replica(shard)) return;
-  cluster_.environment.print_trace("node {} rebuilds shard {}", node_, shard);
-  request_iteration();
-  enqueue_change([this, shard] {
-    if (!discard_replica(shard)) return false;
-    post_input([this, shard](Worker& worker) { worker.add_replica(open_store(shard)); });
-    return true;
+  worker_->remove_replica(shard, [this, shard] {
+    cluster_.environment.print_trace("node {} rebuilds shard {}", node_, shard);
+    request_iteration();
+    enqueue_change([this, shard] {
+      if (!discard_replica(shard)) return false;
+      post_input([this, shard](Worker& worker) { worker.add_replica(open_store(shard)); });
+      return true;
+    });
   });
 }
 
@@ -49,7 +50,9 @@ void SimulatedWorker::create_replica(ShardId shard) {
 
 void SimulatedWorker::finish_fork(ShardId child, std::shared_ptr<const ShardDisk> fork) {
   post_input([this, child, fork = std::move(fork)](Worker& worker) {
+    is_replacing_by_fork_ = true;
     worker.delete_empty_replica(child);
+    is_replacing_by_fork_ = false;
     enqueue_creation(child, fork);
   });
 }
@@ -69,13 +72,18 @@ void SimulatedWorker::enqueue_creation(ShardId shard, std::shared_ptr<const Shar
 
 void SimulatedWorker::delete_replica(ShardId shard) {
   // A crash between the two leaves an empty replica.
-  enqueue_change([this, shard] {
+  enqueue_change([this, shard, is_replaced = is_replacing_by_fork_] {
     const ShardDisk& disk = storage_.disk.shards[shard];
     const LogEnd log_end = disk.log_end;
     if (!discard_replica(shard)) return false;
-    // A scenario may delete a replica that has not moved.
-    if (cluster_.spec.topology.shards[shard].placement_version > 0)
+    const Topology& topology = cluster_.spec.topology;
+    if (is_replaced) {
+      require_condition(log_end.index == 0, "node {}: a fork replaces shard {} at term {} index {}", node_,
+                        shard, log_end.term, log_end.index);
+    } else if (topology.shards[shard].placement_version > 0 || shard >= topology.get_bucket_count()) {
+      // A scenario may delete the replica of a bucket that has not moved.
       cluster_.monitor.check_release(node_, shard, log_end, disk.vote_state.promised_end);
+    }
     return true;
   });
   enqueue_change([this, shard] {

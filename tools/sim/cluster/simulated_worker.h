@@ -73,6 +73,8 @@ class SimulatedWorker final : private WorkerHost {
   ExitHandler exit_handler_;
   SimulatedStore::ForkHandler fork_handler_;
   bool has_exited_ = false;
+  // True during Worker::delete_empty_replica.
+  bool is_replacing_by_fork_ = false;
   Alarm alarm_;
   SimulatedLog log_;
   // Replaced stores stay, because scheduled reads refer to them.
