@@ -170,3 +170,17 @@ Three losses from the [review of incarnations](membership-review.md#replaced-tes
 | No fuzzing of the released formats | **Restored and extended.** `legacy_table`, `legacy_manifest`, `legacy_segment` and `legacy_epochs` mutate the files of the three releases behind valid checksums. 2,000 inputs each found no crash. |
 | `check_reboots` | **Restored.** A node that waits after a reboot must answer `Describe`. |
 | Two cases of `ProvisionalResults` | **Still weaker than in `d5f339d`,** because [the behaviour was given up](request-id-rule.md#what-was-given-up). They had no test at all. Two tests now require the right results within one round trip: 150 ms, against the former bound of 10 ms. |
+
+## The simulator after moves and splits
+
+The reader (a model) had written none of these changes. `SplitChecks` shows that the tightened checks can fail.
+
+| Check | Verdict |
+|---|---|
+| Progress under lasting faults was not checked in seeds that move or split | **Restored, and stricter.** The topology stops changing, and moves in progress continue. A shard must progress if two connected copies hold slots in every membership that may apply, and then must do so wherever it moves. The leader must also apply the epochs. A child that no copy has forked is exempt only while a link is cut, because a split waits for the other shards of its open transactions. This found [five defects](../bugs/moves-under-lasting-cuts.md). |
+| Any replica of a child without epochs could be deleted without a release | **Too loose:** that included a fork with all its inherited rows, and children that had not moved were not checked at all. Only a fork may now replace a replica without a release, and only one that has synced no epoch. |
+| A confirmed request id could be on any shard of its bucket | **Too loose.** It must be on the partition's owner or an ancestor. Unless the send is a duplicate, that excludes a parent which had forked the child before the submission. |
+| A store could use the partitions of all its descendants | **Too loose.** That ends with its first checkpoint that has the `Split`, and the same checkpoint must show that no earlier write has a later clock. |
+| A fresh read did not have to wait for a child without a durable epoch | **Too loose.** It must wait for every child that was forked before the submission. The parent's leader answers for the others. |
+| A backup from before a join is an empty disk | **Right.** It changes a fault, not a check: the simulator had given such nodes a directory of `init`, which never runs on them. |
+| A release may precede the end of the deleted log (`e6130ebe`) | **Right.** The log must end before the next membership, and the bound must cover both. |

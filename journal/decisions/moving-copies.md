@@ -29,6 +29,6 @@ A replica took its peers from the topology, and a worker refused messages about 
 ## Tests
 
 A quarter of the random seeds move copies, cancel and redirect moves, and add, drain and remove nodes during their other faults. The monitor checks that every deletion follows a durable release, and that voters and copies are at three sites.
-Five planted bugs cover the rules of releases and bounds. Runs with lasting link faults check their progress only without moves, because a joint membership needs more links than two connected copies.
+Five planted bugs cover the rules of releases and bounds. Runs with lasting link faults first checked their progress only without moves, which hid [four defects](../bugs/moves-under-lasting-cuts.md).
 
 `NewReplicaContinuesWithTheBoundOfTheDeletedOne` expected the new replica to be recovering, and now expects it to be unverified: it has lost nothing. Its checks that no election succeeds and that no write is lost are unchanged.

@@ -68,12 +68,12 @@ TEST_F(SimulatedDisk, MonitorDetectsDivergenceAndEarlyConfirmation) {
   monitor_.record_synced_epoch(0, 0, make_epoch(2, 1, encode_id("local-id")));
   monitor_.record_applied_epoch(0, 0, make_epoch(1, 1));
   monitor_.record_rows(0, 0, 1, 7);
-  monitor_.check_confirmed_request(0, "durable-id");
+  monitor_.check_confirmed_request("partition", "durable-id");
   EXPECT_THROW(monitor_.record_synced_epoch(2, 0, make_epoch(1, 1, "other")), Violation);
   EXPECT_THROW(monitor_.record_applied_epoch(1, 0, make_epoch(1, 2)), Violation);
   EXPECT_THROW(monitor_.record_applied_epoch(0, 0, make_epoch(2, 1)), Violation);
   EXPECT_THROW(monitor_.record_rows(1, 0, 1, 8), Violation);
-  EXPECT_THROW(monitor_.check_confirmed_request(0, "local-id"), Violation);
+  EXPECT_THROW(monitor_.check_confirmed_request("partition", "local-id"), Violation);
 }
 
 }  // namespace

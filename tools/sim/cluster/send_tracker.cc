@@ -10,24 +10,28 @@ SendHandle SendTracker::start_send(NodeId gateway, const Transaction& transactio
                                    std::function<void(const Send&)> on_update) {
   const auto& operations = transaction.operations;
   const bool is_write = std::any_of(operations.begin(), operations.end(), std::mem_fn(&Operation::is_write));
-  const auto find_id_shard = [&](bool is_global) -> ShardId {
-    if (!is_write) return 0;
-    return monitor_.get_topology().find_shard(is_global || transaction.id_partition.empty()
-                                                  ? operations.front().partition
-                                                  : transaction.id_partition);
+  const auto find_id_partition = [&](bool is_global) -> std::string {
+    if (!is_write) return {};
+    return std::string(is_global || transaction.id_partition.empty() ? operations.front().partition
+                                                                     : transaction.id_partition);
   };
   auto send = std::make_shared<Send>(
       Send{.id = next_id_++,
            .gateway = gateway,
            .origin = find_first_shard(monitor_.get_topology(), transaction),
-           .id_shard = find_id_shard(transaction.id_scope == IdScope::kGlobal),
-           .other_scope_shard = find_id_shard(transaction.id_scope != IdScope::kGlobal),
+           .id_partition = find_id_partition(transaction.id_scope == IdScope::kGlobal),
+           .other_scope_partition = find_id_partition(transaction.id_scope != IdScope::kGlobal),
            .request_id = std::string(is_write ? transaction.request_id : ""),
            .discards_rejection = transaction.discards_rejection,
            .submission_time = environment_.get_time(),
            .on_update = std::move(on_update)});
-  if (transaction.read_options.mode == ReadMode::kFresh)
-    send->durable_epoch_counts = monitor_.count_durable_epochs();
+  if (is_write) send->id_shard = monitor_.find_serving_shard(send->id_partition);
+  if (transaction.read_options.mode == ReadMode::kFresh) {
+    const std::vector<size_t> counts = monitor_.count_durable_epochs();
+    for (ShardId shard = 0; shard < counts.size(); ++shard) {
+      if (monitor_.is_created(shard)) send->durable_epoch_counts[shard] = counts[shard];
+    }
+  }
   staleness_monitor_.start_send(send->id, transaction, environment_.get_time());
   if (environment_.is_tracing) {
     environment_.print_trace("node {} send {}: {}", gateway, send->id,
@@ -56,11 +60,10 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
   require_condition((answer.clock != 0) == needs_token, "send {} has the token {}", send->id, answer.clock);
   if (needs_token && !send->durable_epoch_counts.empty()) {
     const std::vector<size_t> counts = monitor_.count_durable_epochs();
-    for (ShardId shard = 0; shard < send->durable_epoch_counts.size(); ++shard) {
-      const size_t earlier_count = send->durable_epoch_counts[shard];
-      const bool is_new_child = earlier_count == 0 && shard >= monitor_.get_topology().get_bucket_count();
-      require_condition(is_new_child || earlier_count < counts[shard],
-                        "fresh send {} was answered before every leader had proved its leadership", send->id);
+    for (const auto& [shard, earlier_count] : send->durable_epoch_counts) {
+      require_condition(earlier_count < counts[shard],
+                        "fresh send {} was answered before the leader of shard {} had proved its leadership",
+                        send->id, shard);
     }
   }
 
@@ -73,8 +76,9 @@ void SendTracker::record_answer(NodeId gateway, ClientTag tag, const Answer& ans
     staleness_monitor_.finish_send(send->id, answer, environment_.get_time());
     const bool is_discarded = send->discards_rejection && answer.verdict.outcome == Outcome::kRejected;
     if (is_decided && !is_discarded && !send->request_id.empty() &&
-        !(answer.is_duplicate && monitor_.is_request_durable(send->other_scope_shard, send->request_id)))
-      monitor_.check_confirmed_request(send->id_shard, send->request_id);
+        !(answer.is_duplicate && monitor_.is_request_durable(send->other_scope_partition, send->request_id)))
+      monitor_.check_confirmed_request(send->id_partition, send->request_id,
+                                       answer.is_duplicate ? ShardId(0) : send->id_shard);
   }
   if (send->on_update) send->on_update(*send);
 }

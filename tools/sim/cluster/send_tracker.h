@@ -32,16 +32,18 @@ struct Send {
   uint64_t id = 0;
   NodeId gateway = 0;
   ShardId origin = 0;
-  // The shard that stores the request id if this send executes.
+  // The partition that stores the request id if this send executes.
+  std::string id_partition;
+  // The shard that served it at the submission. No ancestor of that can execute this send.
   ShardId id_shard = 0;
-  // A duplicate may instead have the outcome that a send with the other IdScope has stored on this shard.
-  ShardId other_scope_shard = 0;
+  // A duplicate may instead have the outcome that a send with the other IdScope has stored in this partition.
+  std::string other_scope_partition;
   // Empty unless the transaction writes.
   std::string request_id;
   bool discards_rejection = false;
   Time submission_time;
-  // For a fresh snapshot: ReplicationMonitor::count_durable_epochs at the submission.
-  std::vector<size_t> durable_epoch_counts;
+  // For a fresh snapshot: ReplicationMonitor::count_durable_epochs of each created shard at the submission.
+  std::map<ShardId, size_t> durable_epoch_counts;
   std::optional<ReceivedAnswer> provisional;
   std::optional<ReceivedAnswer> final;
   // The gateway was down, or stopped before its final answer. The outcome is unknown.

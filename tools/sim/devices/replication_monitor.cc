@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/replication/applier.h"
+#include "protocol/split/child_checkpoint.h"
 #include "sim/runtime/environment.h"
 
 namespace tideline::sim {
@@ -73,30 +75,49 @@ void ReplicationMonitor::record_rows(NodeId node, ShardId shard, EpochIndex inde
                     index);
 }
 
-bool ReplicationMonitor::is_request_durable(ShardId shard, std::string_view request_id) const {
+void ReplicationMonitor::record_fork(ShardId child, const Checkpoint& checkpoint) {
+  LogState state;
+  shards_[child].memberships[kChildStart] = decode_checkpoint(checkpoint, state).value().membership;
+}
+
+ShardId ReplicationMonitor::find_serving_shard(std::string_view partition) const {
+  ShardId shard = topology_.find_shard(partition);
+  while (!is_created(shard)) shard = topology_.splits.find_split(shard)->parent;
+  return shard;
+}
+
+bool ReplicationMonitor::is_request_durable(std::string_view partition, std::string_view request_id,
+                                            ShardId min_shard) const {
   const std::string encoded_id = encode(request_id);
   const auto has_request = [&](const auto& entry) {
     return is_majority(entry.second.replica_mask) &&
            entry.second.records.find(encoded_id) != std::string::npos;
   };
-  for (ShardId other = 0; other < shards_.size(); ++other) {
-    const auto& epochs = shards_[other].synced_epochs;
-    if (topology_.splits.find_bucket(other) == topology_.splits.find_bucket(shard) &&
-        std::any_of(epochs.rbegin(), epochs.rend(), has_request))
-      return true;
+  for (ShardId shard = topology_.find_shard(partition); shard >= min_shard;) {
+    const auto& epochs = shards_[shard].synced_epochs;
+    if (std::any_of(epochs.rbegin(), epochs.rend(), has_request)) return true;
+    const ShardSplit* split = topology_.splits.find_split(shard);
+    if (split == nullptr) break;
+    shard = split->parent;
   }
   return false;
 }
 
-void ReplicationMonitor::check_confirmed_request(ShardId origin, std::string_view request_id) const {
-  require_condition(is_request_durable(origin, request_id),
-                    "request {} was confirmed before a majority of shard {} synced it", request_id, origin);
+void ReplicationMonitor::check_confirmed_request(std::string_view partition, std::string_view request_id,
+                                                 ShardId min_shard) const {
+  require_condition(is_request_durable(partition, request_id, min_shard),
+                    "request {} was confirmed before a majority of shard {} synced it", request_id,
+                    find_serving_shard(partition));
+}
+
+// The first checkpoint of a child follows from a durable epoch of its parent.
+bool ReplicationMonitor::is_on_majority(ShardId shard, const LogEnd& position) const {
+  return (shard >= topology_.get_bucket_count() && position == kChildStart) ||
+         is_majority(shards_[shard].synced_epochs.at({position.index, position.term}).replica_mask);
 }
 
 void ReplicationMonitor::check_release(NodeId node, ShardId shard, const LogEnd& log_end,
                                        const LogEnd& bound) const {
-  // The fork of its parent replaces an empty replica of a child, which has acknowledged no epoch.
-  if (log_end.index == 0 && topology_.splits.find_split(shard) != nullptr) return;
   const ShardRecord& record = shards_[shard];
   const auto is_release = [&](const auto& entry) {
     const auto& [position, membership] = entry;
@@ -104,12 +125,27 @@ void ReplicationMonitor::check_release(NodeId node, ShardId shard, const LogEnd&
     const auto next = record.memberships.upper_bound(position);
     return (next == record.memberships.end() || log_end < next->first) &&
            std::max(log_end, position) <= bound && !membership.has_copy(node) &&
-           is_majority(record.synced_epochs.at({position.index, position.term}).replica_mask);
+           is_on_majority(shard, position);
   };
   require_condition(
       std::ranges::any_of(record.memberships, is_release),
       "node {} deletes shard {} at term {} index {}, with the bound term {} index {}, without a release",
       node, shard, log_end.term, log_end.index, bound.term, bound.index);
+}
+
+std::vector<NodeId> ReplicationMonitor::list_stable_copies(ShardId shard) const {
+  const auto& memberships = shards_[shard].memberships;
+  const ReplicaNodes& initial_replicas = topology_.shards[shard].get_initial_replicas();
+  std::vector<NodeId> nodes = memberships.empty()
+                                  ? std::vector<NodeId>(initial_replicas.begin(), initial_replicas.end())
+                                  : memberships.rbegin()->second.copies;
+  for (auto entry = memberships.rbegin(); entry != memberships.rend(); ++entry) {
+    const auto& [position, membership] = *entry;
+    const auto copies = std::span(membership.copies).first(kVoterCount);
+    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(copies, node) == 0; });
+    if (!membership.is_joint() && is_on_majority(shard, position)) break;
+  }
+  return nodes;
 }
 
 bool ReplicationMonitor::was_member(NodeId node, ShardId shard) const {

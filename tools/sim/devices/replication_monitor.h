@@ -12,6 +12,7 @@
 
 #include "model/topology.h"
 #include "ports/log.h"
+#include "ports/shard_store.h"
 #include "protocol/records/epoch_decoder.h"
 
 namespace tideline::sim {
@@ -43,10 +44,20 @@ class ReplicationMonitor {
   void record_rows(NodeId node, ShardId shard, EpochIndex index, uint64_t digest);
   // A scenario has written a row directly to the stores of all replicas of `shard`, at one index.
   void forget_rows(ShardId shard) { shards_[shard].row_digests.clear(); }
-  // True if a majority of the replicas of a shard in the bucket of `shard` has synced an epoch that contains
-  // `request_id`.
-  bool is_request_durable(ShardId shard, std::string_view request_id) const;
-  void check_confirmed_request(ShardId origin, std::string_view request_id) const;
+  // A replica has applied the split of `child`, and creates that with `checkpoint`.
+  void record_fork(ShardId child, const Checkpoint& checkpoint);
+  // False for a child whose parent may still serve its partitions.
+  bool is_created(ShardId shard) const {
+    return shard < topology_.get_bucket_count() || !shards_[shard].memberships.empty();
+  }
+  // Returns the owner of `partition` or, until that is created, its nearest ancestor that is.
+  ShardId find_serving_shard(std::string_view partition) const;
+  // True if a majority has synced `request_id` on the owner of `partition`, or on one of its ancestors whose
+  // id is at least `min_shard`.
+  bool is_request_durable(std::string_view partition, std::string_view request_id,
+                          ShardId min_shard = 0) const;
+  void check_confirmed_request(std::string_view partition, std::string_view request_id,
+                               ShardId min_shard = 0) const;
   // Calls `visit` with the decoded records of each synced epoch, by shard and index.
   void visit_synced_records(const auto& visit) const {
     for (const ShardRecord& shard : shards_) {
@@ -66,6 +77,9 @@ class ReplicationMonitor {
     const auto& memberships = shards_[shard].memberships;
     return memberships.empty() ? nullptr : &*memberships.rbegin();
   }
+  // Returns the nodes that have a slot's copy in every membership that a replica of `shard` may be using:
+  // the last one on a majority that is not joint, and all later ones.
+  std::vector<NodeId> list_stable_copies(ShardId shard) const;
   // True if a synced membership of `shard` has named `node` as a copy or an arbiter.
   bool was_member(NodeId node, ShardId shard) const;
   // True if a synced membership of `shard` has named `node` as its arbiter.
@@ -93,6 +107,8 @@ class ReplicationMonitor {
     std::map<EpochIndex, Term> applied_terms;
     std::map<EpochIndex, uint64_t> row_digests;
   };
+
+  bool is_on_majority(ShardId shard, const LogEnd& position) const;
 
   const Topology& topology_;
   std::vector<ShardRecord> shards_;

@@ -17,10 +17,13 @@ SimulatedStore::SimulatedStore(const StorageContext& context, NodeLog& log, Shar
       wake_worker_(std::move(wake_worker)),
       fork_handler_(std::move(fork_handler)),
       disk_(context.disk.shards[shard]),
+      ownership_check_(context.monitor.get_topology(), context.node, shard),
       rows_(disk_.rows),
       versioned_reader_(context, shard, rows_, wake_worker_),
       next_checkpoint_time_(context.environment.get_time() +
-                            context.draw_latency(context.profile.checkpoint_interval)) {}
+                            context.draw_latency(context.profile.checkpoint_interval)) {
+  ownership_check_.record_checkpoint(disk_.checkpoint);
+}
 
 void SimulatedStore::set_backlogged(bool is_backlogged) {
   is_backlogged_ = is_backlogged;
@@ -54,6 +57,7 @@ void SimulatedStore::start_scan(ReadId id, const ScanRequest& request) {
 void SimulatedStore::write_row(const RowKey& key, const Value& value, const RowVersion& version) {
   check_contract(pending_chunk_count_ == 0, "write while a snapshot chunk is being stored");
   check_key(key);
+  ownership_check_.record_write(key, version.clock);
   const auto& [row_key, row_value] = writes_since_checkpoint_.emplace_back(
       Rows::encode_row_key(key), find_expired_value(key, value).value_or(encode(value)));
   if (is_request_row(key.kind) && (!value.is_present() || rows_.has_row(row_key))) {
@@ -107,6 +111,7 @@ void SimulatedStore::fork_store(ShardId child, const Checkpoint& checkpoint, con
   const auto fork = std::make_shared<ShardDisk>();
   fork->checkpoint = {checkpoint.index, checkpoint.metadata + std::string(checkpoint.metadata_suffix)};
   fork_ = fork;
+  context_.monitor.record_fork(child, fork->checkpoint);
   enqueue_disk_write(context_.profile.max_checkpoint_time, [this, child, partitions, fork] {
     disk_.rows.visit_rows([&](const RowKey& key, std::string_view value) {
       if (partitions.contains(key.partition, hash_bytes(key.partition)))
@@ -143,6 +148,7 @@ void SimulatedStore::start_checkpoint(Checkpoint checkpoint) {
   check_contract(pending_chunk_count_ == 0, "start_checkpoint while a snapshot chunk is being stored");
   checkpoint.metadata += std::string(std::exchange(checkpoint.metadata_suffix, {}));
   log_.record_applied(shard_, checkpoint.index);
+  ownership_check_.record_checkpoint(checkpoint);
   versioned_reader_.record_checkpoint();
   context_.monitor.record_rows(context_.node, shard_, checkpoint.index, rows_.get_digest());
   next_checkpoint_time_ =
@@ -171,6 +177,7 @@ void SimulatedStore::store_snapshot_chunk(EpochIndex min_index, std::string_view
     if (!context_.profile.has_snapshot_space || !persist_snapshot_chunk(disk_, min_index, chunk))
       return push_event(SnapshotChunkStored{!context_.profile.has_snapshot_space});
     rows_ = disk_.rows;
+    ownership_check_.record_checkpoint(disk_.checkpoint);
     versioned_reader_.discard_versions();
     writes_since_checkpoint_.clear();
     push_event(SnapshotInstalled{disk_.checkpoint});
@@ -196,12 +203,7 @@ void SimulatedStore::check_contract(bool condition, std::string_view description
 
 void SimulatedStore::check_key(const RowKey& key) const {
   check_contract(key.partition_hash == hash_bytes(key.partition), "partition_hash does not match partition");
-  const Topology& topology = context_.monitor.get_topology();
-  ShardId owner = topology.find_shard(key.partition, key.partition_hash);
-  // The topology has a split before the parent's log does.
-  while (owner != shard_ && topology.splits.find_split(owner) != nullptr)
-    owner = topology.splits.find_split(owner)->parent;
-  check_contract(owner == shard_, "the partition belongs to another shard");
+  ownership_check_.check_access(key);
 }
 
 void SimulatedStore::invalidate_cached_value() {

@@ -11,6 +11,7 @@
 
 #include "ports/shard_store.h"
 #include "sim/devices/disk.h"
+#include "sim/devices/ownership_check.h"
 #include "sim/devices/simulated_log.h"
 #include "sim/devices/simulated_versioned_reader.h"
 #include "sim/devices/snapshot_transfer.h"
@@ -90,6 +91,7 @@ class SimulatedStore final : public ShardStore {
   std::weak_ptr<const ShardDisk> fork_;
   ShardDisk& disk_;
 
+  OwnershipCheck ownership_check_;
   Rows rows_;
   Horizons horizons_;
   // All that this process has had, oldest first.

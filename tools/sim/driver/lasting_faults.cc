@@ -66,53 +66,69 @@ bool are_connected(const Cuts& cuts, NodeId first, NodeId second) {
   return first != second && !cuts.contains({first, second}) && !cuts.contains({second, first});
 }
 
-// True if `earlier` is a status of `leader`, which still leads in that term, and a follower has its epochs.
+// During a move, the two copies must be a quorum of both the old and the new voters. A split waits for every
+// shard with which its parent has an open transaction, so a cut can keep a child from being created.
+bool must_progress(const SimulatedCluster& cluster, const Cuts& cuts, ShardId shard) {
+  if (cuts.empty()) return true;
+  if (!cluster.get_monitor().is_created(shard)) return false;
+  const std::vector<NodeId> copies = cluster.get_monitor().list_stable_copies(shard);
+  return std::ranges::any_of(copies, [&](NodeId first) {
+    return std::ranges::any_of(copies, [&](NodeId second) { return are_connected(cuts, first, second); });
+  });
+}
+
+// True if `earlier` is a status of `leader`, which still leads in that term and has applied those epochs, and
+// a follower has them.
 bool has_replicated(const SimulatedCluster& cluster, NodeId leader, const ReplicaStatus& earlier) {
-  const ReplicaStatus current = cluster.get_node(leader).get_replica_status(earlier.shard).value();
-  if (current.role != Role::kLeader || current.term != earlier.term) return false;
-  return std::ranges::any_of(cluster.get_topology().shards[earlier.shard].replicas, [&](NodeId node) {
-    const ReplicaStatus status = cluster.get_node(node).get_replica_status(earlier.shard).value();
-    return node != leader && status.term == earlier.term && status.last_index >= earlier.last_index;
+  const std::optional<ReplicaStatus> current = cluster.get_node(leader).get_replica_status(earlier.shard);
+  if (!current || current->role != Role::kLeader || current->term != earlier.term ||
+      current->applied_index < earlier.last_index)
+    return false;
+  return std::ranges::any_of(cluster.get_nodes(), [&](const SimulatedNode& node) {
+    const std::optional<ReplicaStatus> status = node.get_replica_status(earlier.shard);
+    return node.get_id() != leader && status && status->term == earlier.term &&
+           status->last_index >= earlier.last_index;
   });
 }
 
 void check_progress(SimulatedCluster& cluster, const Cuts& cuts) {
-  std::set<ShardId> pending_shards;
-  for (ShardId shard = 0; shard < cluster.get_topology().shards.size(); ++shard) {
-    const auto& replicas = cluster.get_topology().shards[shard].replicas;
-    for (size_t index = 0; index < replicas.size(); ++index) {
-      if (are_connected(cuts, replicas[index], replicas[(index + 1) % replicas.size()]))
-        pending_shards.insert(shard);
-    }
-  }
-  for (Duration elapsed_time{0}; !pending_shards.empty(); elapsed_time += kStableDuration) {
-    if (elapsed_time >= kProgressTimeout) {
-      throw Violation(fmt::format(
-          "shard {} has two connected copies, but has not replicated under one leader for {} s\n{}",
-          *pending_shards.begin(), convert_to_seconds(elapsed_time), cluster.describe_replicas()));
-    }
+  // How long each shard that has not passed has been required to progress.
+  std::map<ShardId, Duration> wait_durations;
+  for (ShardId shard = 0; shard < cluster.get_topology().shards.size(); ++shard) wait_durations[shard] = 0s;
+  for (bool has_pending_shard = true; has_pending_shard;) {
+    has_pending_shard = false;
     std::map<ShardId, std::pair<NodeId, ReplicaStatus>> leaders;
-    for (const ShardId shard : pending_shards) {
+    for (auto& [shard, wait_duration] : wait_durations) {
+      // A move must not stop a shard, even if its new copies have no link.
+      if (wait_duration == 0s && !must_progress(cluster, cuts, shard)) continue;
+      if (wait_duration >= kProgressTimeout) {
+        throw Violation(fmt::format(
+            "shard {} has two connected copies, but has not replicated under one leader for {} s\n{}", shard,
+            convert_to_seconds(wait_duration), cluster.describe_replicas()));
+      }
+      has_pending_shard = true;
+      wait_duration += kStableDuration;
       if (const NodeId leader = cluster.find_leader(shard); leader != kNoNode)
         leaders[shard] = {leader, cluster.get_node(leader).get_replica_status(shard).value()};
     }
-    cluster.run_for(kStableDuration);
+    if (has_pending_shard) cluster.run_for(kStableDuration);
     for (const auto& [shard, leader] : leaders) {
-      if (has_replicated(cluster, leader.first, leader.second)) pending_shards.erase(shard);
+      if (has_replicated(cluster, leader.first, leader.second)) wait_durations.erase(shard);
     }
   }
 }
 
 }  // namespace
 
-void run_with_lasting_faults(SimulatedCluster& cluster, bool checks_progress) {
+void run_with_lasting_faults(SimulatedCluster& cluster, const Task& stop_topology_changes) {
   Random& random = cluster.get_environment().random;
   cluster.run_for(random.draw_duration(2500ms, 3s));
   const Cuts cuts = add_link_faults(cluster);
   cluster.run_for(random.draw_duration(1s));
   if (random.draw_bool(0.4)) pause_nodes(cluster);
   cluster.run_for(kAdaptationDuration);
-  if (checks_progress) check_progress(cluster, cuts);
+  stop_topology_changes();
+  check_progress(cluster, cuts);
   cluster.heal_faults();
 }
 

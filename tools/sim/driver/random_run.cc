@@ -102,13 +102,16 @@ RunStatistics run_random_simulation(Environment& environment) {
   std::optional<SplitDriver> split_driver;
   if (workload_options.seed % kSplitRunInterval == 0) split_driver.emplace(cluster);
 
+  const auto stop_topology_changes = [&] {
+    placement_driver.reset();
+    split_driver.reset();
+  };
   if (!is_retry_run && workload_options.seed % kLastingFaultRunInterval == 1) {
-    run_with_lasting_faults(cluster, /*checks_progress=*/!is_move_run && !split_driver);
+    run_with_lasting_faults(cluster, stop_topology_changes);
   } else {
     injector.run_with_faults(random.draw_duration(3s, 9s));
   }
-  placement_driver.reset();
-  split_driver.reset();
+  stop_topology_changes();
   if (retention_driver) retention_driver->stop_requests();
   const checker::CheckStatistics history = driver.finish_and_check();
   const uint64_t expired_count = retention_driver ? retention_driver->finish_and_check() : 0;
