@@ -25,9 +25,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A schema and cluster versions for the peer protocol](decisions/cluster-versions.md)
 - [Column pages](decisions/column-pages.md)
 - [The cost of the commit path](decisions/commit-path.md)
+- [The rules of the commit protocol in 0.3.0](decisions/commit-rules.md)
 - [The controller: repair, drains and balancing](decisions/controller.md)
 - [What the fixes cost](decisions/cost-of-fixes.md)
 - [Stores that stay level as they deepen](decisions/deep-stores.md)
+- [Design review of 0.3.0](decisions/design-review-0.3.0.md)
 - [Finding hot accounts and the causes of slow requests](decisions/diagnostics.md)
 - [The disk at 1,000,000/s](decisions/disk-contention.md)
 - [Damaged, missing and deleted files](decisions/disk-damage.md)
@@ -54,15 +56,19 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Review of incarnations, request ids and their replaced tests](decisions/membership-review.md)
 - [Keeping to the memory budget](decisions/memory-budget.md)
 - [One migration module](decisions/migration.md)
+- [The capacity targets that release 0.3.0 misses](decisions/missed-capacity-targets.md)
 - [Moving copies](decisions/moving-copies.md)
 - [Libraries for Go, TypeScript and Java](decisions/native-libraries.md)
 - [Connections, logs and health of a node](decisions/node-operation.md)
+- [Routing packets once per node](decisions/packet-routing.md)
 - [CPU per transaction on the way to 1,000,000/s](decisions/performance.md)
+- [Plain items that look like history](decisions/plain-items-and-history.md)
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
 - [Checking the documented promises from outside](decisions/promise-check.md)
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
 - [Creating, deleting and forking replicas in a running node](decisions/replica-lifecycle.md)
 - [The fixed cost of an epoch](decisions/replication-fixed-cost.md)
+- [The rules of replication in 0.3.0](decisions/replication-rules.md)
 - [The rule of request ids](decisions/request-id-rule.md)
 - [The scope and the digest of a request id](decisions/request-ids.md)
 - [The node repeats aborted sends](decisions/resends-in-the-node.md)
@@ -88,6 +94,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The cluster's time in expressions](decisions/time-in-expressions.md)
 - [One set of timeouts](decisions/timeouts.md)
 - [The peer transport](decisions/transport.md)
+- [The target on 20 servers, and the headroom on 40](decisions/twenty-and-forty-servers.md)
 - [Votes belong to incarnations](decisions/votes-belong-to-incarnations.md)
 - [When a replica may vote](decisions/voting-rule.md)
 - [The capacity of the workers](decisions/worker-capacity.md)
