@@ -16,10 +16,18 @@ The log is shared by all shards, has 16 bytes of index for each epoch, and is re
 Checkpoints cover these epochs, so the files are a cache: they are not synced, and damage ends in a snapshot. They also replaced the rule that let the log grow during a snapshot transfer, whose index could
 reach its limit and force a second snapshot.
 
-There is no setting. The files go when they exceed the shard's tables, since a snapshot is then the smaller transfer, or half of the spare disk space. A purge drops them, so an erasure waits for no absent node's log.
+There is no setting. The files go when they exceed the shard's tables, since a snapshot is then the smaller transfer, or half of the spare disk space. A purge drops them [after an hour](plain-items-and-history.md#purges-during-an-outage).
 
 In a local cluster with a `log_retention` of 4 MiB, a node that was down for 15 s at 15,000/s installed no snapshot. From its start to the end of the run it received 65 MiB and logged 46 MiB, both with the live traffic.
-An outage of 20 minutes was not run.
+
+Two outages of 20 minutes, with `scripts/benchmark_depth.py outage`. Both audits passed.
+
+| Rate; stores before it | Snapshots | The node received | Remark |
+|---|---|---|---|
+| 50,000/s; empty | 2 | 5,401 MiB, for 5,210 MiB on its disk | All 61 million transactions were confirmed. The missed log probably exceeded the tables, since the other run logged 98 bytes for each transaction, and these tables have 90 |
+| 8,000/s on two shared cores; 120 MiB each | 0 | 1,308 MiB, and it logged 883 MiB, both with the live traffic | 2.5% of the arrivals were abandoned. Why the node received half again as much as it logged was not examined |
+
+A first run was void: after ten minutes, the controller replaced the absent copies. The script now sets `--repair-delay`.
 
 ## Merges of three sizes
 
@@ -79,6 +87,38 @@ A flush's profile is flat: the largest function, the column encoder, has a seven
 - With a log of 16 MiB, tables, filters, caches and buffers were flat for five minutes. One node still grew from 206 to 213 MiB in 200 s, spread over the allocator's heaps of about ten threads, of which pools add more on demand.
 
 No leak was identified, and none was ruled out. With 40 million accounts, resident tables also grow until replaced balances are merged, up to their share of the budget.
+
+A sampling heap profile of one node settled that for the small blocks. At 3,000/s with a retention of 5 s, the live blocks of `operator new` stayed between 8.2 and 8.8 MiB for six minutes, while the five nodes' RSS still rose by 0.4 MiB a minute each.
+The largest steady growth, about 20 KiB a minute, was the capacity that the buckets of `DurabilityTracker` keep. Those buckets, the block pool and the allocator's heaps all keep their peaks, so RSS rises with each new peak. Nothing was changed.
+
+`benchmark_depth.py retention` then ran for 30 minutes at 250,000/s, with a retention of two minutes, random ids and a million accounts. Sizes are the sums over five nodes, in MiB.
+
+| Second | 241 | 362 | 734 | 980 | 1,221 | 1,463 | 1,706 |
+|---|---|---|---|---|---|---|---|
+| Tables | 6,422 | 6,385 | 5,883 | 6,571 | 6,312 | 6,395 | 6,392 |
+| Logs | 9,699 | 9,834 | 9,781 | 9,695 | 9,778 | 9,791 | 9,752 |
+| Resident memory | 7,255 | 7,326 | 9,118 | 10,535 | 10,489 | 10,421 | 10,394 |
+
+- From second 440 to 900, while other jobs loaded the machine most, the cluster was overloaded and confirmed 214,000/s. Memory rose then, and fell slowly for the remaining 15 minutes.
+- The median second's excess was 10 ms (p50) and 77 ms (p99) before that, 10 and 78 ms after it, and 15 and 85 ms in the last five minutes.
+- **The audit failed**, with 806,270 errors and totals that differ. The generators resolve unknown outcomes only at the end of a run, when the ids from the overload had expired. The ten errors that it prints all have this cause; the others were not seen.
+  So this run says nothing about correctness.
+
+## Throughput by depth
+
+`benchmark_depth.py uuidv7` and `random`, once each on a quiet machine. The stores are filled with 4 GiB of memory, and measured after a restart with 256 MiB and evicted tables. Both runs reached their time limit before the greatest depth and the rebuild.
+
+| Ids | Empty | One depth | Three times that |
+|---|---|---|---|
+| UUIDv7 | 51,050/s, 104 us | 227 MiB: 39,428/s, 160 us | 556 MiB: 40,282/s, 147 us |
+| Random | 54,350/s, 114 us | 403 MiB: 33,590/s, 197 us | 1,167 MiB: 32,104/s, 243 us |
+
+Both miss their targets of 90% and 70%. No follower needed a snapshot. The loss is a step from the empty store, and hardly grows with the depth. Statements that read evicted history, and merges left from the fill, are suspects; neither was profiled.
+
+## Erasure on real nodes
+
+After `erase --wait`, no file of a local cluster had the values in five cases: a store that was damaged and rebuilt before the erasure, or during it, a wiped disk, a split followed by a move,
+and a node that was down for 50 s. That node installed no snapshot.
 
 ## Found by expiry in the storage simulation
 
