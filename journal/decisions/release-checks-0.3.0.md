@@ -7,7 +7,7 @@ The checks ran on one 32-core machine, which builds and simulator runs kept at a
 | Check | Result |
 |---|---|
 | `make demo` in a fresh clone | The audit passed. |
-| `make package`, and the installed `tideline demo` in an empty directory (`47e2315c`) | The audit passed. |
+| `make package`, and the installed `tideline demo` in an empty directory | The audit passed. |
 | The examples of `d5f339d` in its README and manual, and its wallet, with its C++ and Python libraries | They pass after one upgrade step: `result_of` for `value_of` in a file of `tideline execute`. |
 | Its C++ and Python examples with the new libraries (`47e2315c`) | They pass unchanged. |
 
@@ -32,8 +32,8 @@ Of 126 scripts, 116 passed at once, 8 passed in a repeat with more resources, an
 | `large_reads_depose_leader` | 2 elections | None at a higher CPU priority |
 | `k31_superlinear_scans` | Another client waited 2.7 s. | 0.8 s at a higher CPU priority, on tmpfs |
 | `write_buffer_deadlock` | Two of three workers did not respond, with 768 shards. | Passed at a higher CPU priority, on tmpfs |
-| `catch_up_fills_disk`, `planned_restart_aborts_contended_sends` | The setup failed, because nodes were impaired. | The same |
-| `log_of_other_node_accepted` | The final read timed out. | The same |
+| `catch_up_fills_disk`, `planned_restart_aborts_contended_sends` | The setup failed, because nodes were impaired. | Passed at a higher CPU priority, on tmpfs |
+| `log_of_other_node_accepted` | The final read timed out. | Passed at a higher CPU priority, on tmpfs |
 | `append_exceeds_budget` | A send of the setup timed out. | Passed |
 | `bulk_loader_unfairness` | A p99 of 1,152 ms; the limit is 300. | **Failed** in all repeats, with 351 to 1,001 ms |
 | `election_storm` | A p99 of 666 ms after a crash; the limit is 200. | **Failed** with 1,459 ms |
