@@ -19,3 +19,12 @@ expected values, because a stalled log briefly hides the cause.
 - Packages that CI installs during the tests, random seeds of the property tests (20,000 cases each passed), and the memory budget (the closest was 227 of 256 MiB).
 
 The test's duration had shown it: 30 to 63 s in passing runs.
+
+## Other failures of that search
+
+| Test | Failed | Cause |
+|---|---|---|
+| `WholeSiteIsRebuiltFromEmptyDisks` | 1 of 13 | A bug, now fixed: a rebuild was not counted if an arbiter had held the copy's slot. |
+| The manual's example in `conformance_java` | 2 of 3 | It ran at the compilers' low priority, and its timeout passed before its first send. Examples now have the normal priority. |
+| `RollingRestartAbortsNothing` | 1 of 12 | Not examined: the load average was 300, and its promise needs a CPU that keeps up. Unchanged. |
+| `TornLogTailIsDroppedWithoutRebuild` | 1 of 12 | At a load average of 340, the crashed node led again after 61 s, which matches `leader_probation` after three failures, and late workers then used up the timeout of 90 s. Unchanged. |
