@@ -153,6 +153,7 @@ void Leader::run_timers() {
 
 void Leader::replicate_epochs() {
   splits_.advance_split();
+  if (!splits_.is_pending()) retention_.request_scope_record();
   if (quorum_.advance_quorum()) broadcast_status();
   if (builder_.is_needed() && context_.clock.is_due(next_seal_)) seal_epoch();
   for (FollowerLink& link : links_) link.send_epochs();

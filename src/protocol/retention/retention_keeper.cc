@@ -36,7 +36,6 @@ void RetentionKeeper::on_heartbeat() {
   check_.min_stamp_clock = builder_.get_clock();
   if (check_.has_untimed_write) take_untimed_write();
   if (now >= next_update_time_) send_update();
-  if (is_scope_requested()) request_record();
   if (record_.settings == RetentionSettings()) return;
   // These records bypass admission, so they would otherwise outrun a slow replication without limit.
   const bool is_previous_applied = applied_state_.get_retention().horizons.clock >= record_.horizons.clock;

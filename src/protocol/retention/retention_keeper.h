@@ -26,11 +26,15 @@ class RetentionKeeper {
   void resume_from_state(const LogState& state);
   void handle_update(const RetentionUpdate& update);
   void on_heartbeat();
+  // Requests an epoch if a write waits for its record.
+  void request_scope_record() {
+    if (is_scope_requested() && !is_record_due_) request_record();
+  }
   // Must directly precede the sealing of an epoch. New horizons thus never govern a write of their own epoch,
   // and replicas can pass them to their stores between epochs.
   void complete_epoch() {
     if (check_.has_untimed_write) take_untimed_write();
-    if (is_record_due_ || is_scope_requested()) advance_record();
+    if (is_record_due_) advance_record();
     if (std::exchange(is_record_changed_, false)) builder_.append_record(record_);
   }
 
