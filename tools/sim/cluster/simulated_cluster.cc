@@ -116,6 +116,7 @@ void SimulatedCluster::publish_topology(Topology topology) {
   spec_.topology = topology;
   spec_.topology.nodes = std::move(all_nodes);
   monitor_.update_shard_count();
+  stamps_.record_topology(topology);
   const bool is_first_change = !std::exchange(context_.published_topology, topology);
   for (size_t node = previous_node_count; node < topology.nodes.size(); ++node) {
     nodes_[node].replace_disk({});

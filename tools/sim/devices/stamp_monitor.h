@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "model/answer.h"
@@ -19,6 +20,15 @@ class StampMonitor {
   // `clock` must outlive the calls of check_stamp.
   void add_clock(NodeId node, const NodeClock& clock) { clocks_[node] = &clock; }
 
+  // The nodes may use `topology`, in which only the sites with an active node vote on the time.
+  void record_topology(const Topology& topology) {
+    std::set<SiteId> sites;
+    for (const Topology::Node& node : topology.nodes) {
+      if (node.is_active()) sites.insert(node.site);
+    }
+    min_site_count_ = std::min(min_site_count_, sites.size());
+  }
+
   void check_stamp(const Stamp& stamp) const {
     // Each commit ticks its shard's clock by 1 us, even if that is ahead of the wall clock.
     constexpr Duration kMaxTickDuration = std::chrono::milliseconds(100);
@@ -31,7 +41,7 @@ class StampMonitor {
     }
     std::ranges::sort(site_offsets, std::greater());
     const Duration limit =
-        site_offsets[site_offsets.size() / 2] + monotonic_gain + kMaxClockError + kMaxTickDuration;
+        site_offsets[min_site_count_ / 2] + monotonic_gain + kMaxClockError + kMaxTickDuration;
     const Duration offset = Duration(stamp.clock) - clocks_[0]->get_true_wall_clock();
     require_condition(offset <= limit,
                       "a stamp of shard {} is {} us ahead of the true time, expected at most {}",
@@ -40,6 +50,7 @@ class StampMonitor {
 
  private:
   const Topology& topology_;
+  size_t min_site_count_ = topology_.sites.size();
   // Indexed by NodeId.
   std::vector<const NodeClock*> clocks_;
 };

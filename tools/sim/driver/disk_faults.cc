@@ -87,6 +87,17 @@ bool DiskFaults::has_former_member_recovered(NodeId node) const {
   return true;
 }
 
+bool DiskFaults::awaits_child_admission(NodeId node) const {
+  const Topology& topology = cluster_.get_topology();
+  return cluster_.get_node(node).is_member() &&
+         std::ranges::any_of(cluster_.get_node(node).get_disk().shards, [&](const auto& entry) {
+           const auto& [shard, disk] = entry;
+           return shard >= topology.get_bucket_count() && disk.vote_state.data_loss != DataLoss::kNone &&
+                  (topology.shards[shard].may_hold_copy(node) ||
+                   cluster_.get_monitor().was_member(node, shard));
+         });
+}
+
 bool DiskFaults::has_damaged_site_recovered() const {
   return std::ranges::all_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
     if (cluster_.get_topology().nodes[node.get_id()].site != damaged_site_) return true;
@@ -95,7 +106,7 @@ bool DiskFaults::has_damaged_site_recovered() const {
       return !replica || replica->applied_index > entry.second;
     };
     return !node.has_other_machine() && (node.is_recovered() || !node.is_member()) &&
-           has_former_member_recovered(node.get_id()) &&
+           has_former_member_recovered(node.get_id()) && !awaits_child_admission(node.get_id()) &&
            std::ranges::all_of(destroyed_indexes_, has_later_epoch);
   });
 }
