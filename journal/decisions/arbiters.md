@@ -32,3 +32,11 @@ A rebooted node is a new [incarnation](votes-belong-to-incarnations.md), which t
 
 The simulator draws delays from 0.5 s on, and gave 21 slots to arbiters in its first 40 seeds. `check_reboots` now stops the nodes without a copy for its checks of waivers, which would otherwise depend on
 their speed, and then also checks a reboot beside an arbiter.
+
+## The return of a rebooted copy
+
+At 250,000 a second, `reboot-beside-outage` confirmed 3,719 ms after the node's start. `RebootBesideOutage` runs all 20 pairs of an absent and a rebooted site in the simulator, with a start after 3 s. They took 0.9 to 2.9 s.
+In the three slowest, the remaining leader stepped down for lack of a second copy within 380 ms of the start of that copy's workers, and then waited a whole election timeout.
+
+A leader now stays for one election timeout after a link to a copy returns. If it has stepped down without any such link, it campaigns as soon as it has one. All pairs then take less than 2 s. The two changes were not
+measured separately, and the benchmark has not been repeated here. What remains is the election, a rejected first append, and up to two heartbeats before the leader asks the arbiter for its bound.
