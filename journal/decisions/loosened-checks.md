@@ -185,7 +185,7 @@ The reader (a model) had written none of these changes. `SplitChecks` shows that
 | A backup from before a join is an empty disk | **Right.** It changes a fault, not a check: the simulator had given such nodes a directory of `init`, which never runs on them. |
 | A release may precede the end of the deleted log (`e6130ebe`) | **Right.** The log must end before the next membership, and the bound must cover both. |
 
-Three of the next 5,000 seeds failed because the simulator left the fault model. Both corrections relax it.
+Three of the next 5,000 seeds failed because the simulator left the fault model. Both corrections relax it. A second reader (a model) agreed with them.
 
 | Seeds of `707b8452` | Cause | Correction |
 |---|---|---|
