@@ -185,9 +185,9 @@ The reader (a model) had written none of these changes. `SplitChecks` shows that
 | A backup from before a join is an empty disk | **Right.** It changes a fault, not a check: the simulator had given such nodes a directory of `init`, which never runs on them. |
 | A release may precede the end of the deleted log (`e6130ebe`) | **Right.** The log must end before the next membership, and the bound must cover both. |
 
-Three of the next 5,000 seeds failed because the simulator left the fault model. Both corrections relax it. A second reader (a model) agreed with them.
+Five of the next 7,000 seeds or so failed because the simulator left the fault model. Both corrections relax it. A second reader (a model) agreed with them.
 
 | Seeds of `707b8452` | Cause | Correction |
 |---|---|---|
-| 51000997, 51003404 | A restored node counted as recovered before it had created its replica of a child. A second site was then restored, and the child rightly elected no leader. `status` is not healthy while a node lacks such a replica. | The fault lasts while a copy of a child has its mark of a loss. |
+| 51000997, 51003404, 51006087, 51006326 | A restored node counted as recovered before it had created its replica of a child. A second site was then restored, and the child rightly elected no leader. `status` is not healthy while a node lacks such a replica. | The fault lasts while a copy of a child has its mark of a loss. |
 | 51001378 | Two of five sites had been removed, so two wrong clocks were a majority. The monitor still demanded three. | It uses the lowest number of sites with an active node. |
