@@ -152,6 +152,31 @@ TEST_F(ArbiterBehindRelay, GetsNoSlotFromALeaderThatCannotReplicate) {
     EXPECT_FALSE(cluster_->get_monitor().was_arbiter(node, kVirginia));
 }
 
+class ArbiterDelay : public Scenario {
+ protected:
+  // Returns the answer to a deposit after Virginia has rebooted, 7.5 s after Frankfurt has failed.
+  std::string deposit_after_reboot(bool changes_leader) {
+    get_node(kFrankfurt).crash_process();
+    const Time reboot_time = environment_.get_time() + 7500ms;
+    run_for(4s);
+    if (changes_leader) move_leader(kVirginia, kOregon);
+    run_for(reboot_time - environment_.get_time());
+    get_node(kVirginia).cut_power();
+    get_node(kVirginia).start_process();
+    run_for(10s);
+    return await_answer(submit_transaction(kOregon, {make_add(virginia_wallet_, 1)}));
+  }
+};
+
+TEST_F(ArbiterDelay, CountsFromTheFailureOfTheCopy) {
+  EXPECT_EQ(deposit_after_reboot(/*changes_leader=*/false), "committed");
+}
+
+// Known issue 170. The deposit should commit.
+TEST_F(ArbiterDelay, ExpectedFailureIfTheLeaderChanges) {
+  EXPECT_THAT(deposit_after_reboot(/*changes_leader=*/true), StartsWith("aborted"));
+}
+
 // The parameters are the node that is down, and the one that reboots.
 class RebootBesideOutage : public Scenario, public testing::WithParamInterface<std::tuple<int, int>> {
  protected:
