@@ -9,7 +9,7 @@ forced to have lasting faults, at least seven of the first 900 seeds failed. Non
 | A leader's only direct link went to the learner at its own site. That counted as contact, but an epoch needs two sites. | Contact and campaigns need a copy at another site. | `Move.LeaderThatReachesOnlyALearner…` |
 | A leader's only direct link went to a learner elsewhere. A follower that did not hear it still sent statuses, and those counted as a quorum. | A status counts as contact only from a reachable node. | `Move.LeaderThatReachesOnlyItsLearner…` |
 | An outgoing leader handed over to a copy that reached only that leader. The successor removed it, lost its quorum, and the former leader was elected again, every 5.5 s. | A copy accepts a shard, and a leader removes a learner, only with a link to another slot's copy. | `Move.OutgoingLeaderStays…` |
-| A parent logged `Split` before it had admitted the current incarnations. The child inherited the outdated list, so its first election needed all three copies. | `Split` waits until the membership is durable and no change is due. | `Split.ChildOfARebootedCluster…` |
+| A parent logged `Split` before it had admitted the current incarnations. The child inherited the outdated list, so its first election needed all three copies. | `Split` waits until the membership is durable and no change is due. | `Split.ChildOfARebootedCopy…` |
 
 ## Open
 

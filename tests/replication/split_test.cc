@@ -217,10 +217,10 @@ TEST_F(Split, ARequestThatHasExpiredOnTheParentStaysExpired) {
   EXPECT_EQ(await_answer(cluster_->submit_transaction(kVirginia, payment)), "expired");
 }
 
-TEST_F(Split, ChildOfARebootedClusterNeedsOnlyTwoCopies) {
+TEST_F(Split, ChildOfARebootedCopyNeedsOnlyTwoCopies) {
   request_split(kVirginia);
   for (SimulatedNode& node : cluster_->get_nodes()) {
-    node.cut_power();
+    node.get_id() == kOregon ? node.cut_power() : node.crash_process();
     node.join_cluster(cluster_->get_confirmed_topology());
   }
   cluster_->heal_faults();
