@@ -64,8 +64,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [CPU per transaction on the way to 1,000,000/s](decisions/performance.md)
 - [Plain items that look like history](decisions/plain-items-and-history.md)
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
+- [The independent check of 0.3.0](decisions/promise-check-0.3.0.md)
 - [Checking the documented promises from outside](decisions/promise-check.md)
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
+- [Release checks of 0.3.0](decisions/release-checks-0.3.0.md)
 - [Creating, deleting and forking replicas in a running node](decisions/replica-lifecycle.md)
 - [The fixed cost of an epoch](decisions/replication-fixed-cost.md)
 - [The rules of replication in 0.3.0](decisions/replication-rules.md)
