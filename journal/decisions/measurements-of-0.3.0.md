@@ -96,3 +96,21 @@ Two runs of `benchmark_depth.py` on `22b531c0` were ended by timeouts of 600 and
 
 One search with trials of 10 s gave `92e2fe4` a capacity of 143,553/s, at 117 us of server CPU. The probe's `fdatasync` had a p99 of 245 ms in that run, against at most 38 ms in the others.
 That commit has [confirmed 500,000/s](baseline.md) on 10 million accounts with a p99 excess of 40 ms, so the search probably understates it.
+
+## Three alternations with d5f339d
+
+69ff1349 ran on 32 cores that did nothing else, at 250,000/s for 5 s with 4 million accounts. All arrivals were confirmed, and all audits passed. The excess has the payer's floor, as in d5f339d.
+The host delayed the first pair: its cores waited 43 to 48 s in all, against under 2 s in the others.
+
+| Workload | Excess p99, ms: d5f339d | 69ff1349 | Server CPU, us: d5f339d | 69ff1349 |
+|---|---|---|---|---|
+| `payments` with TLS | 80; 80; 80 | **418**; 79; 79 | 41; 40; 40 | 40; 40; 39 |
+| `opaque` | 79; 79; 79 | 80; 79; 79 | 37; 39; 38 | 39; 39; 38 |
+| `limits` | 114; 109; 110 | 111; 111; 109 | 52; 47; 44 | 49; 45; 46 |
+| `reports` | 324; 549; 598 | 483; 475; **1,884** | 43; 43; 42 | 43; 38; 45 |
+| `zipf` | 223; 215; 215 | 215; 213; 213 | 51; 52; 51 | 51; 45; 47 |
+
+The cause of the worst run of `reports` was not examined.
+
+In the same runs, `reboot-beside-outage` with TLS, 40 million accounts and an outage of 22 s confirmed every arrival. Its shards confirmed 2,736, 2,478 and 2,528 ms after the node's start.
+Before 7eb3d03b, that took 3.7 s, and up to 10,133 arrivals were dropped.

@@ -53,3 +53,13 @@ The replacement keeps that field, has the same load and limits, and also require
   reports why its plan is incomplete, and counts the moves that follow a probation. Waiting for every probation to end would have delayed each restart by up to five minutes.
 - `import` took `1.23457E+15` for a key, and a last record of totals for a row unless `--partition` was given. Both are now errors.
 - `import --integer Balance` still stores the item `Balance`. Converting it to lower case would make other spellings impossible, so the manual and the help state the rule.
+
+## Simulator seeds
+
+The target was 100,000 new seeds. On the final protocol, 42,500 ran, from 52,000,000. None broke a rule of safety, and three failed a check of progress. Their causes are not known.
+
+| Seed | Failure |
+|---|---|
+| 52005322 | A shard with two connected copies did not replicate under one leader for 32 s. Its followers advance, but fall behind; a packet pool of 2 KiB for 13 shards is the suspect. |
+| 52011784 | 11 requests were pending 120 s after healing. |
+| 52041262 | Shard 0 was not led from its home 60 s after healing. |
