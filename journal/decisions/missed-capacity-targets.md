@@ -27,6 +27,15 @@ Tideline ran `transfers` with its defaults. The servers, the delay and the clien
 
 On five cores of a quiet machine, Tideline [confirms 174,000 to 187,000/s at 21 to 23 us](backlogs.md#an-overload-that-ended-itself). TigerBeetle was not run beside that.
 
+Three more alternations ran on the final code, on an idle machine, and all audits passed. This time TigerBeetle used its own load generator, and its accounts had no overdraft check.
+
+| | Transfers per second | Server CPU, us |
+|---|---|---|
+| TigerBeetle | 268,652; 248,634; 234,309 | 10.4; 11.0; 12.0 |
+| Tideline, offered 220,000/s | 144,620; 88,409; 86,929 | 27.0; 41.6; 42.1 |
+
+So on these cores overload still lowers the throughput, with 1.2 to 1.4 million refusals in each run. The fix of the queue did not end that. No run compared it with the earlier code at this rate, so it may have made it worse.
+
 The work differs. A TigerBeetle transfer is one fixed record in one log, and its cost of replication is shared by 8,189 of them. In Tideline, 95% of these transfers cross shards. Each then has
 about seven log records and six rows on each of three copies, and takes 65,600 instructions of the workers. An epoch has only tens of records, because latency is the goal.
 
