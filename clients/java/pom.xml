@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>tideline</groupId>
   <artifactId>tideline-client</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <description>The Java client of Tideline, a geo-replicated transactional key-value store</description>
 
   <!-- The versions are those of Debian 12. An application may select later ones. -->

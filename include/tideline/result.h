@@ -85,6 +85,7 @@ enum class Cause : uint8_t {
   kNoReplica,
   kSnapshotExpired,
   kSnapshotMemory,
+  kTimeUnknown,
 };
 
 // The data that one get or scan returned.

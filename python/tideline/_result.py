@@ -75,6 +75,7 @@ class Cause(Enum):
     NO_REPLICA = proto.CAUSE_NO_REPLICA
     SNAPSHOT_EXPIRED = proto.CAUSE_SNAPSHOT_EXPIRED
     SNAPSHOT_MEMORY = proto.CAUSE_SNAPSHOT_MEMORY
+    TIME_UNKNOWN = proto.CAUSE_TIME_UNKNOWN
 
     @classmethod
     def _missing_(cls, value: object) -> "Cause":

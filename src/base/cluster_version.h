@@ -10,9 +10,11 @@ using ClusterVersion = uint16_t;
 
 // Introduced by release 0.3.0. Earlier releases negotiate no version.
 constexpr ClusterVersion kVersion5 = 5;
+// Introduced by release 0.4.0.
+constexpr ClusterVersion kVersion6 = 6;
 
 constexpr ClusterVersion kOldestClusterVersion = kVersion5;
-constexpr ClusterVersion kNewestClusterVersion = kVersion5;
+constexpr ClusterVersion kNewestClusterVersion = kVersion6;
 
 // The versions of one node, with oldest <= active <= newest. It decodes all from `oldest` to `newest`.
 struct ClusterVersions {

@@ -104,8 +104,8 @@ std::string_view to_string(AbortReason reason) {
 }
 
 std::string to_string(Cause cause) {
-  static_assert(static_cast<int>(Cause::kSnapshotMemory) == v1::Cause_MAX);
-  if (cause > Cause::kSnapshotMemory) return std::to_string(static_cast<int>(cause));
+  static_assert(static_cast<int>(Cause::kTimeUnknown) == v1::Cause_MAX);
+  if (cause > Cause::kTimeUnknown) return std::to_string(static_cast<int>(cause));
   std::string name = v1::Cause_Name(static_cast<v1::Cause>(cause)).substr(std::string_view("CAUSE_").size());
   for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
   return name;

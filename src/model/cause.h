@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/cluster_version.h"
+
 namespace tideline {
 
 // The class of a Cause, which tells a client how to resend.
@@ -47,16 +49,22 @@ enum class AbortReason : uint8_t {
   X(kTokenTimeout, "token_timeout", kUnavailable)        \
   X(kNoReplica, "no_replica", kUnavailable)              \
   X(kSnapshotExpired, "snapshot_expired", kUnavailable)  \
-  X(kSnapshotMemory, "snapshot_memory", kOverloaded)
+  X(kSnapshotMemory, "snapshot_memory", kOverloaded)     \
+  X(kTimeUnknown, "time_unknown", kUnavailable)
 
 enum class Cause : uint8_t {
 #define TIDELINE_DECLARE_CAUSE(enumerator, label, reason) enumerator,
   TIDELINE_CAUSES(TIDELINE_DECLARE_CAUSE)
 #undef TIDELINE_DECLARE_CAUSE
-      kLast = kSnapshotMemory,
+      kLast = kTimeUnknown,
 };
 
 constexpr size_t kCauseCount = static_cast<size_t>(Cause::kLast) + 1;
+
+// Returns the highest cause that peer messages of `version` can have.
+constexpr Cause get_last_cause(ClusterVersion version) {
+  return version < kVersion6 ? Cause::kSnapshotMemory : Cause::kLast;
+}
 
 constexpr std::string_view get_name(Cause cause) {
 #define TIDELINE_GET_LABEL(enumerator, label, reason) label,

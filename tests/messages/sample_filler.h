@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "model/cause.h"
 
 namespace tideline {
 
@@ -19,7 +20,9 @@ class SampleFiller : public VersionedVisitor {
  private:
   template <typename T>
   void fill_value(T& value) {
-    if constexpr (std::is_enum_v<T>) {
+    if constexpr (std::same_as<T, Cause>) {
+      value = static_cast<T>(random_() % (static_cast<uint64_t>(get_last_cause(get_version())) + 1));
+    } else if constexpr (std::is_enum_v<T>) {
       value = static_cast<T>(random_() % (static_cast<uint64_t>(T::kLast) + 1));
     } else if constexpr (std::same_as<T, bool>) {
       value = random_() % 2 == 0;

@@ -192,7 +192,8 @@ VirtualCluster::VirtualCluster(const ClusterConfig& config)
         .options = plan.limit_options(config.protocol, topology_.count_replicas(id), worker_count),
         .node = id,
         .worker_count = worker_count,
-        .start = {index + 1, node.storage->get_incarnations(), node.storage->get_waiver()}};
+        .start = {index + 1, node.storage->get_incarnations(), node.storage->get_waiver()},
+        .versions = {.active = kNewestClusterVersion}};
     worker_config.memory = std::make_shared<NodeMemory>(worker_config.options.memory_limits);
     for (; worker_config.worker_index < worker_count; ++worker_config.worker_index) {
       worker_config.random_seed = index * worker_count + worker_config.worker_index + 1;

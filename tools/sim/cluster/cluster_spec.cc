@@ -29,6 +29,7 @@ constexpr std::array<SiteTriple, 3> kThreeSitePlacement = {
 
 ClusterSpec make_cluster_spec(int site_count, int nodes_per_site, int shard_count) {
   ClusterSpec spec;
+  spec.topology.cluster_version = kNewestClusterVersion;
   Topology& topology = spec.topology;
   for (int site = 0; site < site_count; ++site) topology.sites.push_back({kSiteNames.at(site)});
   for (int node = 0; node < site_count * nodes_per_site; ++node) {

@@ -96,7 +96,8 @@ void SimulatedProcess::start_workers() {
                               worker_count,
                               start_,
                               cluster_.environment.random.draw_bits(),
-                              memory_};
+                              memory_,
+                              {.active = topology_.cluster_version}};
     workers_.emplace_back(
         cluster_, storage_, log_, clock_, config,
         [this, index](NodeId receiver, Lane lane, const std::string& packet) {
