@@ -106,12 +106,21 @@ void forward_grpc_log(gpr_log_func_args* entry) {
               "gRPC: {}", entry->message);
 }
 
+void log_fields(spdlog::level::level_enum level, std::string_view event,
+                std::initializer_list<LogField> fields) {
+  std::string line = format_field("event", {event.data(), event.size()});
+  for (const LogField& field : fields) line += " " + format_field(field.key, field.value.Piece());
+  spdlog::log(kStructuredSource, level, "{}", line);
+}
+
 }  // namespace
 
 void log_event(std::string_view event, std::initializer_list<LogField> fields) {
-  std::string line = format_field("event", {event.data(), event.size()});
-  for (const LogField& field : fields) line += " " + format_field(field.key, field.value.Piece());
-  spdlog::log(kStructuredSource, spdlog::level::info, "{}", line);
+  log_fields(spdlog::level::info, event, fields);
+}
+
+void log_error_event(std::string_view event, std::initializer_list<LogField> fields) {
+  log_fields(spdlog::level::err, event, fields);
 }
 
 void configure_process_logging(std::string_view node_name) {

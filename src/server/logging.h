@@ -18,6 +18,8 @@ struct LogField {
 
 // Logs `event` and `fields` at the level info. Text is quoted and escaped as needed.
 void log_event(std::string_view event, std::initializer_list<LogField> fields = {});
+// The same at the level error.
+void log_error_event(std::string_view event, std::initializer_list<LogField> fields = {});
 
 // Sends the logs of the process, gRPC's included, to stderr as
 //   time=2027-01-06T09:00:00.000000Z level=info node=virginia-1 event="became leader" shard=3 term=1

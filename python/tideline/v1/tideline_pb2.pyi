@@ -239,7 +239,7 @@ class MoveLeaderResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "unreleased_shard_count", "uptime_us", "version", "worker_count"]
+    __slots__ = ["archivers_with_failed_access_reload", "certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "has_failed_access_reload", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "unreleased_shard_count", "uptime_us", "version", "worker_count"]
     class Outage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -251,6 +251,7 @@ class NodeStatus(_message.Message):
         key: str
         value: int
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    ARCHIVERS_WITH_FAILED_ACCESS_RELOAD_FIELD_NUMBER: _ClassVar[int]
     CERTIFICATE_REMAINING_SECONDS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_ERROR_US_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -260,6 +261,7 @@ class NodeStatus(_message.Message):
     CPU_TIME_US_FIELD_NUMBER: _ClassVar[int]
     DISK_AVAILABLE_BYTES_FIELD_NUMBER: _ClassVar[int]
     DISK_USED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    HAS_FAILED_ACCESS_RELOAD_FIELD_NUMBER: _ClassVar[int]
     IMPAIRED: NodeStatus.Outage
     IS_CLOCK_WRONG_FIELD_NUMBER: _ClassVar[int]
     IS_DISK_SPACE_LOW_FIELD_NUMBER: _ClassVar[int]
@@ -287,6 +289,7 @@ class NodeStatus(_message.Message):
     VERSION_FIELD_NUMBER: _ClassVar[int]
     WORKER_COUNT_FIELD_NUMBER: _ClassVar[int]
     WORKER_UNRESPONSIVE: NodeStatus.Outage
+    archivers_with_failed_access_reload: _containers.RepeatedScalarFieldContainer[str]
     certificate_remaining_seconds: int
     clock_error_us: int
     cluster_id: str
@@ -296,6 +299,7 @@ class NodeStatus(_message.Message):
     cpu_time_us: int
     disk_available_bytes: int
     disk_used_bytes: int
+    has_failed_access_reload: bool
     is_clock_wrong: bool
     is_disk_space_low: bool
     links: _containers.RepeatedCompositeFieldContainer[LinkStatus]
@@ -315,7 +319,7 @@ class NodeStatus(_message.Message):
     uptime_us: int
     version: str
     worker_count: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ..., unreleased_shard_count: _Optional[int] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ..., unreleased_shard_count: _Optional[int] = ..., has_failed_access_reload: bool = ..., archivers_with_failed_access_reload: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "is_history", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]

@@ -19,7 +19,8 @@ void reload_access_rules(const ClusterConfig& config,
     log_event("access reloaded", {{"grant_count", new_config.access.grants.size()},
                                   {"revoked_count", new_config.access.revoked_serials.size()}});
   } catch (const std::runtime_error& error) {
-    log_event("access reload failed; the previous grants and certificates stay", {{"cause", error.what()}});
+    log_error_event("access reload failed; the previous grants and certificates stay",
+                    {{"cause", error.what()}});
   }
 }
 
