@@ -200,6 +200,11 @@ std::vector<std::string> ClusterStatus::list_problems() const {
       continue;
     }
     if (node.status->is_clock_wrong()) problems.push_back(describe_wrong_clock(node));
+    if (node.status->is_time_unknown()) {
+      problems.push_back(fmt::format(
+          "node {} does not know the time, because it hears no majority of sites whose clocks agree",
+          node.name));
+    }
     if (node.status->outage() != v1::NodeStatus::NO_OUTAGE) {
       problems.push_back(
           fmt::format("node {} is not serving: {}", node.name, describe_outage(node.status->outage())));

@@ -108,7 +108,14 @@ struct Verdict {
     if (outcome == Outcome::kIdConflict || outcome == Outcome::kSnapshot) visit(results);
     if (outcome == Outcome::kRejected) visit_rejection(visit);
     if (outcome == Outcome::kAborted) visit(abort_reason);
-    if (outcome == Outcome::kAborted || outcome == Outcome::kUnknown) visit(cause);
+    if (outcome == Outcome::kAborted || outcome == Outcome::kUnknown) visit_cause(visit);
+  }
+  // Cluster version 5 lacks Cause::kTimeUnknown, and gets the other cause that a late clock has.
+  void visit_cause(auto& visit) {
+    const Cause supported_cause = cause > get_last_cause(visit.get_version()) ? Cause::kTokenTimeout : cause;
+    Cause field = supported_cause;
+    visit(field);
+    if (field != supported_cause) cause = field;
   }
   // Rejections of record format 2 have no stamp. RejectReason::kNone, which none of them has, introduces one.
   void visit_rejection(auto& visit) {

@@ -672,9 +672,12 @@ Worker::~Worker() = default;
 
 void Worker::set_time(Time now, uint64_t wall_clock, Duration elapsed_time) {
   state_->schedule.prefetch_replicas();
-  state_->services.clock.now = now;
-  state_->services.clock.elapsed_time = elapsed_time;
-  state_->services.clock.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
+  WorkerClock& clock = state_->services.clock;
+  clock.now = now;
+  clock.elapsed_time = elapsed_time;
+  clock.wall_clock = state_->cluster_clock.correct_reading(now, wall_clock);
+  clock.is_wall_clock_bounded = state_->cluster_clock.is_reading_bounded(now, clock.wall_clock);
+  clock.attested_clock = state_->cluster_clock.get_attested_clock(now);
 }
 
 void Worker::submit_transaction(ClientTag tag, ClientId client, ShardId start_shard,

@@ -29,6 +29,8 @@ struct WorkerClock {
   uint64_t wall_clock = 0;
   // `wall_clock` is within its documented bound of the cluster time. Otherwise it may be any amount too low.
   bool is_wall_clock_bounded = false;
+  // From ClusterClock::get_attested_clock.
+  uint64_t attested_clock = 0;
   // From ElapsedClock: it never runs slower than real time, whereas `now` may.
   Duration elapsed_time{0};
   // Among the stamps that this worker has created, or heard of in a StampAnnouncement.

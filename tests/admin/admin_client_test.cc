@@ -256,6 +256,11 @@ TEST_F(AdminClientTest, ReportsAWrongClock) {
               ElementsAre("node b has a clock that is 2.5 s behind the median of the sites"));
 }
 
+TEST_F(AdminClientTest, ReportsAnUnknownTime) {
+  nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_is_time_unknown(true); });
+  EXPECT_THAT(collect_status().list_problems(), ElementsAre(HasSubstr("node b does not know the time")));
+}
+
 TEST_F(AdminClientTest, RefusesANodeOfAnotherCluster) {
   nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_cluster_id("other"); });
   EXPECT_THAT(collect_status().list_problems(),

@@ -62,6 +62,31 @@ TEST_F(ClockGuardTest, IgnoresWallClockUntilMajorityOfSitesIsHeard) {
   EXPECT_EQ(get_corrected_error(kYear), 0s);
 }
 
+TEST_F(ClockGuardTest, EstimateThatNoClockAgreesWithHasNoBound) {
+  exchange_hellos(0s, correct_peers_);
+  const auto is_bounded = [&] {
+    return clock_.is_reading_bounded(now_, clock_.correct_reading(now_, get_wall_clock(0s)));
+  };
+  advance_time(2s);
+  exchange_hellos(0s, {{1, 0s}});
+  EXPECT_TRUE(is_bounded());
+  // The monotonic clock stops while the machine is suspended.
+  true_time_ += 1min;
+  exchange_hellos(0s, {{1, 0s}});
+  EXPECT_FALSE(is_bounded());
+  exchange_hellos(0s, correct_peers_);
+  EXPECT_TRUE(is_bounded());
+}
+
+TEST_F(ClockGuardTest, IgnoresASavedOffsetThatNoClockAgreesWith) {
+  const Duration offset = true_time_ - now_.time_since_epoch();
+  for (const Duration error : {Duration(0), kYear}) {
+    ClockGuard guard(topology_, 0, {offset + error, offset + error});
+    EXPECT_EQ(guard.update_estimate(now_, get_wall_clock(0s)).correct_reading(now_, get_wall_clock(0s)),
+              error == kYear ? 0 : get_wall_clock(0s));
+  }
+}
+
 TEST_F(ClockGuardTest, ReplacesReadingThatJumpsBetweenSamples) {
   exchange_hellos(0s, correct_peers_);
   advance_time(50ms);

@@ -334,6 +334,19 @@ TEST_F(LocalWitnessTest, ProvesTheLogAcrossStopsCrashesAndSegments) {
   EXPECT_TRUE(reopen_and_compare());
 }
 
+TEST_F(LocalWitnessTest, KeepsTheClockOffsetUntilAReboot) {
+  const std::string& name = node_.config.local_witness_name;
+  EXPECT_EQ(LocalWitness::read_clock_offset(name), std::nullopt);
+  const std::array<int64_t, 2> bounds{-5, 7};
+  LocalWitness::save_clock_offset(name, bounds);
+  append_epoch();
+  EXPECT_TRUE(reopen_and_compare());
+  EXPECT_EQ(LocalWitness::read_clock_offset(name), bounds);
+  node_.close();
+  LocalWitness::remove_witness(name);
+  EXPECT_EQ(LocalWitness::read_clock_offset(name), std::nullopt);
+}
+
 TEST_F(LocalWitnessTest, ProvesNothingAfterAReboot) {
   node_.close();
   LocalWitness::remove_witness(node_.config.local_witness_name);

@@ -239,7 +239,7 @@ class MoveLeaderResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["archivers_with_failed_access_reload", "certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "has_failed_access_reload", "is_clock_wrong", "is_disk_space_low", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "unreleased_shard_count", "uptime_us", "version", "worker_count"]
+    __slots__ = ["archivers_with_failed_access_reload", "certificate_remaining_seconds", "clock_error_us", "cluster_id", "cluster_version", "conflicting_sites", "counters", "cpu_time_us", "disk_available_bytes", "disk_used_bytes", "has_failed_access_reload", "is_clock_wrong", "is_disk_space_low", "is_time_unknown", "links", "missing_witness_sites", "newest_cluster_version", "node_name", "oldest_cluster_version", "outage", "pending_send_count", "replicas", "resident_memory_bytes", "shards", "site", "start_count", "state", "unreleased_shard_count", "uptime_us", "version", "worker_count"]
     class Outage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -265,6 +265,7 @@ class NodeStatus(_message.Message):
     IMPAIRED: NodeStatus.Outage
     IS_CLOCK_WRONG_FIELD_NUMBER: _ClassVar[int]
     IS_DISK_SPACE_LOW_FIELD_NUMBER: _ClassVar[int]
+    IS_TIME_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     MISSING_WITNESS_SITES_FIELD_NUMBER: _ClassVar[int]
     NEWEST_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -302,6 +303,7 @@ class NodeStatus(_message.Message):
     has_failed_access_reload: bool
     is_clock_wrong: bool
     is_disk_space_low: bool
+    is_time_unknown: bool
     links: _containers.RepeatedCompositeFieldContainer[LinkStatus]
     missing_witness_sites: _containers.RepeatedScalarFieldContainer[str]
     newest_cluster_version: int
@@ -319,7 +321,7 @@ class NodeStatus(_message.Message):
     uptime_us: int
     version: str
     worker_count: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ..., unreleased_shard_count: _Optional[int] = ..., has_failed_access_reload: bool = ..., archivers_with_failed_access_reload: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., site: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., missing_witness_sites: _Optional[_Iterable[str]] = ..., start_count: _Optional[int] = ..., uptime_us: _Optional[int] = ..., worker_count: _Optional[int] = ..., counters: _Optional[_Mapping[str, int]] = ..., pending_send_count: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardView, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkStatus, _Mapping]]] = ..., resident_memory_bytes: _Optional[int] = ..., disk_used_bytes: _Optional[int] = ..., disk_available_bytes: _Optional[int] = ..., cpu_time_us: _Optional[int] = ..., clock_error_us: _Optional[int] = ..., is_clock_wrong: bool = ..., is_time_unknown: bool = ..., outage: _Optional[_Union[NodeStatus.Outage, str]] = ..., certificate_remaining_seconds: _Optional[int] = ..., conflicting_sites: _Optional[_Iterable[str]] = ..., is_disk_space_low: bool = ..., cluster_version: _Optional[int] = ..., oldest_cluster_version: _Optional[int] = ..., newest_cluster_version: _Optional[int] = ..., unreleased_shard_count: _Optional[int] = ..., has_failed_access_reload: bool = ..., archivers_with_failed_access_reload: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["amount", "amount_expression", "bytes_value", "condition", "end_item", "expected_entries", "guard", "integer_value", "is_history", "item", "kind", "limit", "max", "max_expression", "min", "min_expression", "must_exist", "partition", "reverse", "value_expression"]

@@ -232,7 +232,7 @@ void Decider::decide_attempt(PendingAttempt& pending, const Piece& piece, Evalua
   // An attempt has one decision, which needs every vote.
   TIDELINE_CHECK(!fences_.contains(attempt.id) && attempt.decider_term == first_position_.term &&
                  tally.get_vote_count() >= attempt.vote_count);
-  tally.add_verdict(evaluation.verdict, evaluation.finding);
+  tally.add_verdict(evaluation.verdict, evaluation.finding, evaluation.has_conclusive_conflict);
   if (pending.refusal != Cause::kNone && !tally.is_stored()) return abort_attempt(pending, pending.refusal);
   tally.add_secondary_rows(piece.content.secondary_row_count);
   evaluation.verdict = tally.get_verdict();

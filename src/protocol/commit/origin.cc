@@ -254,12 +254,14 @@ void Origin::refuse_unless_stored(OriginPiece& piece, Evaluation& evaluation, Ca
 void Origin::keep_id_checks(OriginPiece& piece, const Evaluation& evaluation) const {
   auto& remote_pieces = piece.split.remote_pieces;
   const bool is_stored = evaluation.status == Evaluation::Status::kStored;
-  // After an id conflict or a refusal, the send still needs to learn whether it is a duplicate. A discarded
-  // rejection settles nothing, so an optimistic loop with an id_partition does not wait for the other rows.
+  // A library's `transact` answers a failed check with another run, whose send checks the other rows.
+  const ShardRequestId& request_id = piece.content.request_id;
+  const bool is_repeated = piece.split.discards_rejection && request_id.has_id_partition &&
+                           request_id.starts_with_guard &&
+                           evaluation.verdict.reject_reason == RejectReason::kCheckFailed;
+  // After an id conflict or a refusal, the send still needs to learn whether it is a duplicate.
   const bool needs_only_digests =
-      is_stored ? !needs_all_rows(evaluation.finding)
-                : piece.refusal != Cause::kNone ||
-                      (piece.split.discards_rejection && piece.content.request_id.has_id_partition);
+      is_stored ? !needs_all_rows(evaluation.finding) : piece.refusal != Cause::kNone || is_repeated;
   const auto is_unneeded = [&](const RemotePiece& remote) {
     const bool lacks_rows =
         needs_only_digests ? !remote.request_id.compares_digests() : remote.request_id.id.empty();

@@ -59,7 +59,8 @@ Vote Participant::make_vote(const Evaluation& evaluation) const {
           .finding = evaluation.finding,
           .appended_byte_count = evaluation.appended_byte_count,
           .last_append = evaluation.last_append,
-          .max_appended_bytes = context_.options.memory_limits.appended_bytes};
+          .max_appended_bytes = context_.options.memory_limits.appended_bytes,
+          .has_conclusive_conflict = evaluation.has_conclusive_conflict};
 }
 
 void Participant::send_vote(const ParticipantPiece& piece, Evaluation& evaluation) {

@@ -8,12 +8,17 @@
 
 namespace tideline {
 
+// Returns the time of day for tokens. A node that does not know the cluster time relies on two sites' clocks.
+inline uint64_t get_token_time(const WorkerClock& clock) {
+  return std::max(clock.wall_clock, clock.attested_clock);
+}
+
 // Advances the shard of `executor` to `token_clock` and returns true, if this worker knows that the time of
 // day or some shard has reached it. The origin's vote takes that clock to the decider, whose stamp exceeds
 // it.
 inline bool try_advance_to_token(const CommitContext& context, Executor& executor, uint64_t token_clock) {
-  if (token_clock >
-      std::max({executor.get_clock(), context.get_cluster_clock(), context.clock.highest_stamp_clock}))
+  if (token_clock > std::max({executor.get_clock(), get_token_time(context.clock),
+                              context.get_cluster_clock(), context.clock.highest_stamp_clock}))
     return false;
   executor.advance_clock(token_clock);
   return true;
@@ -24,7 +29,7 @@ inline bool try_advance_to_token(const CommitContext& context, Executor& executo
 inline Duration get_token_delay(const CommitContext& context, uint64_t token_clock) {
   // The time of day may run slower than the monotonic clock.
   constexpr Duration kMargin = std::chrono::milliseconds(2);
-  return kMargin + Duration(std::min<uint64_t>(token_clock - context.clock.wall_clock,
+  return kMargin + Duration(std::min<uint64_t>(token_clock - get_token_time(context.clock),
                                                context.options.lock_timeout.count() / 2));
 }
 

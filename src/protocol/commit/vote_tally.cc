@@ -13,11 +13,14 @@ void VoteTally::add_vote(const Vote& vote) {
   if (vote.appended_byte_count > 0)
     appends_.push_back({vote.shard, vote.appended_byte_count, vote.last_append, vote.max_appended_bytes});
   add_secondary_rows(vote.secondary_row_count);
-  add_verdict(vote.verdict, vote.finding);
+  add_verdict(vote.verdict, vote.finding, vote.has_conclusive_conflict);
 }
 
-void VoteTally::add_verdict(const Verdict& verdict, Finding finding) {
-  if (finding > finding_ || (has_passed() && verdict.outcome != Outcome::kCommitted)) {
+void VoteTally::add_verdict(const Verdict& verdict, Finding finding, bool has_conclusive_conflict) {
+  has_conclusive_conflict_ |= has_conclusive_conflict;
+  if (finding == Finding::kExpired) {
+    has_expired_ = true;
+  } else if (finding > finding_ || (has_passed() && verdict.outcome != Outcome::kCommitted)) {
     finding_ = finding;
     verdict_ = verdict;
     results_ = verdict.results;
@@ -29,6 +32,8 @@ void VoteTally::add_verdict(const Verdict& verdict, Finding finding) {
 }
 
 Verdict VoteTally::get_verdict() const {
+  if (has_expired_ && finding_ < Finding::kExpired && !has_conclusive_conflict_)
+    return {.outcome = Outcome::kExpired};
   Verdict verdict = verdict_;
   verdict.results = results_;
   return verdict;

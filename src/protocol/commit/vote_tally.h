@@ -22,7 +22,7 @@ class VoteTally {
   // `vote` is not an abort. The caller keeps its dependencies.
   void add_vote(const Vote& vote);
   // Adds the verdict of one piece. A stored request id explains any rejection, so a finding replaces it.
-  void add_verdict(const Verdict& verdict, Finding finding);
+  void add_verdict(const Verdict& verdict, Finding finding, bool has_conclusive_conflict = false);
   // Counts those of the decider's piece.
   void add_secondary_rows(size_t row_count) { secondary_row_count_ += row_count; }
 
@@ -30,7 +30,7 @@ class VoteTally {
   // True while all pieces have passed.
   bool has_passed() const { return !is_stored() && verdict_.outcome == Outcome::kCommitted; }
   // True if the request id already has an outcome, so that the attempt must write nothing.
-  bool is_stored() const { return finding_ != Finding::kNone; }
+  bool is_stored() const { return finding_ != Finding::kNone || has_expired_; }
   // It has no stamp unless is_stored(), and is valid until the next change.
   Verdict get_verdict() const;
   // Returns the voter that has Vote::has_empty_id_partition.
@@ -47,7 +47,10 @@ class VoteTally {
 
  private:
   uint16_t vote_count_ = 0;
+  // The greatest finding other than Finding::kExpired.
   Finding finding_ = Finding::kNone;
+  bool has_expired_ = false;
+  bool has_conclusive_conflict_ = false;
   std::optional<ShardId> empty_id_shard_;
   Verdict verdict_{.outcome = Outcome::kCommitted};
   std::string results_;

@@ -53,6 +53,8 @@ struct Evaluation {
     kUnconfirmed,
     // The piece must wait until the leader has logged ExpiryCheck::requested_scope.
     kAwaitingScope,
+    // The piece reads the time, which the leader does not know. It must abort.
+    kTimeUnknown,
   };
 
   bool is_blocked() const { return status != Status::kExecuted && status != Status::kStored; }
@@ -71,6 +73,8 @@ struct Evaluation {
   bool waits_only_for_readers = false;
   // With kStored: that of the row which answers.
   Finding finding = Finding::kNone;
+  // See is_conflict_conclusive.
+  bool has_conclusive_conflict = false;
   // The send's id_partition is on this shard, and has no row. The first EffectKind::kRequest names that row.
   bool has_empty_id_partition = false;
 

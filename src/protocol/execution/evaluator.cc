@@ -143,13 +143,19 @@ bool Evaluator::check_request_rows() {
       continue;
     }
     const Finding finding = classify_row(content_->request_id, row.role, stored.header);
-    if (finding <= evaluation_->finding) continue;
+    const bool is_conclusive =
+        is_conflict_conclusive(content_->request_id, row.role, stored.header, finding) &&
+        !expiry_.is_stored_after_expiry(content_->request_id, stored.verdict.stamp.clock);
+    if (finding <= evaluation_->finding && !is_conclusive) continue;
     if (!observer_.observe_exact_write(key)) return false;
+    evaluation_->has_conclusive_conflict |= is_conclusive;
+    if (finding <= evaluation_->finding) continue;
     evaluation_->finding = finding;
     evaluation_->verdict = make_finding_verdict(content_->request_id, finding, row.partition_name.name,
                                                 stored.verdict, results_);
   }
-  if (has_request_expired(*content_) && evaluation_->finding < Finding::kExpired) {
+  if (has_request_expired(*content_) && evaluation_->finding < Finding::kExpired &&
+      !evaluation_->has_conclusive_conflict) {
     evaluation_->finding = Finding::kExpired;
     evaluation_->verdict = {.outcome = Outcome::kExpired};
   }
@@ -188,10 +194,14 @@ bool Evaluator::check_request_readers() {
 bool Evaluator::run_computed_operation(const PieceOperation& operation) {
   PieceOperation resolved(operation.index);
   static_cast<Operation&>(resolved) = operation;
+  bool is_time_unknown = false;
   const Resolution resolution = resolve_expressions(resolved, [&](uint16_t index) {
-    return index == kClockIndex ? Value::make_integer(static_cast<int64_t>(read_clock_()))
-                                : get_results_[index];
+    if (index != kClockIndex) return get_results_[index];
+    const std::optional<uint64_t> clock = read_clock_();
+    is_time_unknown |= !clock.has_value();
+    return Value::make_integer(static_cast<int64_t>(clock.value_or(0)));
   });
+  if (is_time_unknown) return observer_.block_piece(Status::kTimeUnknown, *operation.key);
   if (resolution.failure != RejectReason::kNone)
     return observer_.reject_piece(resolution.failure, operation.index);
   if (resolution.is_skipped && !is_planted(PlantedBug::ignore_guard)) return true;

@@ -18,9 +18,9 @@ namespace tideline {
 class Evaluator {
  public:
   // `digest_salt` is a secret other than 0, with which new request rows store their digests. `read_clock`
-  // returns the value of NodeKind::kNow.
+  // returns the value of NodeKind::kNow, or none if that may be wrong.
   Evaluator(PieceLoader& loader, KeyObserver& observer, KeylessEvaluator keyless_evaluator,
-            uint32_t digest_salt, std::function<uint64_t()> read_clock)
+            uint32_t digest_salt, std::function<std::optional<uint64_t>()> read_clock)
       : loader_(loader),
         observer_(observer),
         keyless_evaluator_(std::move(keyless_evaluator)),
@@ -74,7 +74,7 @@ class Evaluator {
   KeyObserver& observer_;
   KeylessEvaluator keyless_evaluator_;
   const uint32_t digest_salt_;
-  const std::function<uint64_t()> read_clock_;
+  const std::function<std::optional<uint64_t>()> read_clock_;
   ExpiryCheck expiry_;
   AccessTable accesses_;
   RangeReader range_reader_;

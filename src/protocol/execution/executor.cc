@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "protocol/request_id/id_partition_fill.h"
+#include "protocol/session/clock_guard.h"
 
 namespace tideline {
 
@@ -18,13 +19,20 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Clu
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
       observer_(builder.get_shard(), options, clock, tracker, cluster_view, overlay_, write_sets_),
       evaluator_(piece_loader_, observer_, KeylessEvaluator(overlay_, reader), digest_salt,
-                 [this] {
-                   // The open epoch logs this clock, so no later leader returns a lower one.
-                   builder_.advance_clock(clock_.wall_clock);
-                   return builder_.get_clock();
-                 }),
+                 [this] { return read_time(); }),
       scheduler_(options, clock, cluster_view, counters, overlay_, evaluator_, piece_loader_, load_budget_,
                  hot_partitions_) {}
+
+std::optional<uint64_t> Executor::read_time() {
+  // The corrected clocks of two nodes differ by at most this much. A shard's clock is further ahead only
+  // after the clocks of most sites were, and it cannot return.
+  constexpr Duration kMaxLead = 2 * kMaxClockError;
+  if (!clock_.is_wall_clock_bounded || builder_.get_clock() > clock_.wall_clock + kMaxLead.count())
+    return std::nullopt;
+  // The open epoch logs this clock, so no later leader returns a lower one.
+  builder_.advance_clock(clock_.wall_clock);
+  return builder_.get_clock();
+}
 
 void Executor::restrict_partitions(PartitionSet partitions, ShardId last_child) {
   owned_partitions_ = std::move(partitions);

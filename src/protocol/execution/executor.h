@@ -88,6 +88,8 @@ class Executor {
   uint64_t get_unresolved_count() const { return write_sets_.get_unresolved_count(); }
 
  private:
+  // Returns the value of NodeKind::kNow, or none if it may not be the cluster time.
+  std::optional<uint64_t> read_time();
   // Returns true if it has called Piece::on_misrouted.
   bool refuse_if_misrouted(Piece& piece) const;
 

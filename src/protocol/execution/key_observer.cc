@@ -15,6 +15,7 @@ Evaluation& KeyObserver::begin_evaluation(const PieceContent& content, const Loc
   evaluation_.dependencies.clear();
   evaluation_.amounts.clear();
   evaluation_.fits_reservations = true;
+  evaluation_.has_conclusive_conflict = false;
   evaluation_.has_blocked_writes = false;
   evaluation_.key_deferral.reset();
   evaluation_.waits_only_for_readers = false;

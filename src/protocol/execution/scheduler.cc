@@ -211,6 +211,10 @@ void Scheduler::wait_for_reader(Piece& piece, const Evaluation& evaluation, Key&
 void Scheduler::wait_for_key(Piece& piece, const Evaluation& evaluation) {
   const Status status = evaluation.status;
   if (status == Status::kLocked || status == Status::kUndecided) return wait_for_holders(piece, evaluation);
+  if (status == Status::kTimeUnknown) {
+    piece.on_aborted({Cause::kTimeUnknown});
+    return destroy_piece(piece);
+  }
   if (status == Status::kAwaitingScope) {
     if (!admit_stalled_piece(piece, Cause::kDependencyTimeout)) return;
     return begin_wait(piece, Cause::kDependencyTimeout, clock_.now + kScopePollInterval)

@@ -102,6 +102,8 @@ struct Vote {
   uint16_t last_append = 0;
   // The voter's NodeMemoryLimits::appended_bytes. The decider may have a smaller budget.
   uint64_t max_appended_bytes = 0;
+  // As in Evaluation.
+  bool has_conclusive_conflict = false;
 
   void visit_fields(auto& visit) {
     visit(shard, verdict);
@@ -109,6 +111,7 @@ struct Vote {
     visit(dependencies, clock, finding, is_prepared, has_primary_rows, secondary_row_count,
           has_empty_id_partition, appended_byte_count);
     if (appended_byte_count > 0) visit(last_append, max_appended_bytes);
+    if (finding != Finding::kNone && visit.has_version(kVersion6)) visit(has_conclusive_conflict);
   }
 };
 

@@ -69,6 +69,7 @@ class RecordSplitter::Visitor {
   template <typename Owner>
   struct FieldVisitor {
     void operator()(auto&... values) { (visit_field(values), ...); }
+    ClusterVersion get_version() const { return parent.decoder_.get_version(); }
     bool has_trailing_field(bool /*is_set*/) const { return !parent.decoder_.is_empty(); }
     bool has_marker(uint8_t marker, bool /*is_set*/) {
       if (!parent.decoder_.get_remainder().starts_with(static_cast<char>(marker))) return false;

@@ -39,6 +39,14 @@ Finding classify_row(const ShardRequestId& request, RowRole role, const RequestR
   return is_primary ? Finding::kPrimaryRow : Finding::kSecondaryRow;
 }
 
+bool is_conflict_conclusive(const ShardRequestId& request, RowRole role, const RequestRowHeader& stored,
+                            Finding finding) {
+  if (finding == Finding::kIdPartitionRow)
+    return request.starts_with_guard || stored.kind == RequestRowKind::kPrimary;
+  return finding == Finding::kPrimaryRow && role == RowRole::kFirstPartition &&
+         request.scope == IdScope::kGlobal;
+}
+
 Verdict make_finding_verdict(const ShardRequestId& request, Finding finding, std::string_view partition,
                              const Verdict& stored, std::string& buffer) {
   if (finding == Finding::kDuplicate) return stored;

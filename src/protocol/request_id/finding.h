@@ -19,8 +19,9 @@ enum class Finding : uint8_t {
   kPrimaryRow,
   // The row in the send's id_partition, whose outcome `transact` takes for that of its own request.
   kIdPartitionRow,
-  // The shard may have dropped a row of the id (protocol/retention). It outranks the conflicts, because the
-  // remaining rows of an unchanged resend would make it one, and its caller would then choose a new id.
+  // The shard may have dropped a row of the id (protocol/retention). It outranks the conflicts that are not
+  // conclusive, because the remaining rows of an unchanged resend would make it one, and its caller would
+  // then choose a new id.
   kExpired,
   // An earlier send had the same operations. A look-up that finds an outcome has this finding too.
   kDuplicate,
@@ -39,6 +40,12 @@ constexpr bool needs_row(RowRole role, Finding finding) {
 }
 
 Finding classify_row(const ShardRequestId& request, RowRole role, const RequestRowHeader& stored);
+
+// True if the conflict `finding`, which the row `stored` has given, answers the send even if other rows of
+// its id have expired: none of those can have been of an identical send, or the caller takes the row's
+// outcome for its own.
+bool is_conflict_conclusive(const ShardRequestId& request, RowRole role, const RequestRowHeader& stored,
+                            Finding finding);
 
 // Returns the answer for `finding`, which is not kNone, from the verdict `stored` in the row of `partition`.
 // The result points into `stored` or `buffer`.

@@ -23,6 +23,13 @@ struct ExpiryCheck {
     has_untimed_write |= time == 0;
     return horizons.request_ids.has_expired(time) && !is_planted(PlantedBug::ignore_request_time);
   }
+  // True if a row with `stamp_clock` was stored after `request` had expired, so that it may have replaced the
+  // request's own row.
+  bool is_stored_after_expiry(const ShardRequestId& request, uint64_t stamp_clock) const {
+    const uint64_t retention_us = min_stamp_clock - std::min(min_stamp_clock, horizons.request_ids.clock);
+    return stamp_clock - std::min(stamp_clock, get_request_time(request.id, request.declared_time)) >
+           retention_us;
+  }
   // Returns RequestRowHeader::future_time for the rows of `request`.
   uint64_t get_future_time(const ShardRequestId& request) const {
     const bool is_ahead = request.declared_time > min_stamp_clock + kMaxUnstoredLeadUs;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "protocol/planted_bug.h"
 
@@ -20,6 +21,11 @@ constexpr uint64_t kMaxWallClock = uint64_t{1} << 61;
 
 Duration compute_offset(uint64_t wall_clock, Time time) {
   return Duration(std::min(wall_clock, kMaxWallClock)) - time.time_since_epoch();
+}
+
+// Returns 0 for an unknown offset.
+uint64_t compute_clock(Duration offset, Time time) {
+  return offset == Duration::min() ? 0 : std::max(time.time_since_epoch() + offset, Duration(0)).count();
 }
 
 // A majority of `intervals` is at or above the result's lower bound, and a majority is at or below its upper
@@ -41,16 +47,24 @@ uint64_t ClusterClock::correct_reading(Time now, uint64_t wall_clock) const {
   // The lower bound is the estimate, because stamps recover from a low reading but not from a high one.
   const Duration own_offset = compute_offset(wall_clock, now);
   const Duration accepted_offset = is_clock_wrong(own_offset - offset.lower) ? offset.lower : own_offset;
-  return std::max(now.time_since_epoch() + std::max(accepted_offset, leading_offset), Duration(0)).count();
+  return compute_clock(std::max(accepted_offset, leading_offset), now);
 }
+
+bool ClusterClock::is_reading_bounded(Time now, uint64_t corrected_clock) const {
+  // correct_reading exceeds the lower bound by at most kMaxClockError.
+  return offset.lower != Duration::min() && !is_contradicted &&
+         offset.upper <= compute_offset(corrected_clock, now) + kMaxClockError;
+}
+
+uint64_t ClusterClock::get_attested_clock(Time now) const { return compute_clock(attested_offset, now); }
 
 Duration ClusterClock::measure_error(Time now, uint64_t wall_clock) const {
   const Duration own_offset = compute_offset(wall_clock, now);
   return own_offset - std::clamp(own_offset, offset.lower, offset.upper);
 }
 
-ClockGuard::ClockGuard(const Topology& topology, NodeId node)
-    : topology_(topology), node_(node), samples_(topology.nodes.size()) {}
+ClockGuard::ClockGuard(const Topology& topology, NodeId node, OffsetInterval saved_offset)
+    : topology_(topology), node_(node), samples_(topology.nodes.size()), saved_offset_(saved_offset) {}
 
 void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time, Time now,
                             uint64_t highest_clock) {
@@ -71,8 +85,14 @@ void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time,
 }
 
 uint64_t ClockGuard::estimate_highest_clock(Time now) const {
-  if (sampled_leading_offset_ == Duration::min()) return 0;
-  return std::max(now.time_since_epoch() + sampled_leading_offset_, Duration(0)).count();
+  return compute_clock(sampled_leading_offset_, now);
+}
+
+bool ClockGuard::has_agreeing_sample(Time now, const OffsetInterval& offset) const {
+  return std::ranges::any_of(samples_, [&](const Sample& sample) {
+    return now < sample.expiry_time && sample.best_offset.lower - kMaxClockError <= offset.upper &&
+           sample.best_offset.upper + kMaxClockError >= offset.lower;
+  });
 }
 
 Duration ClockGuard::compute_leading_offset(Time now, bool includes_leads) const {
@@ -107,10 +127,21 @@ const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   site_offsets.reserve(offsets_by_site.size());
   for (auto& [site, offsets] : offsets_by_site) site_offsets.push_back(compute_median(offsets));
   const OffsetInterval median = compute_median(site_offsets);
+  // The saved offset needs a clock that agrees, because this process may have another monotonic clock.
+  if (saved_offset_ != OffsetInterval() && has_agreeing_sample(now, saved_offset_))
+    estimate_.offset = std::exchange(saved_offset_, {});
   for (Duration* bound : {&estimate_.offset.lower, &estimate_.offset.upper})
     *bound = std::clamp(*bound, median.lower, median.upper);
   estimate_.leading_offset = compute_leading_offset(now, /*includes_leads=*/true);
   sampled_leading_offset_ = compute_leading_offset(now, /*includes_leads=*/false);
+  estimate_.is_contradicted = !has_agreeing_sample(now, estimate_.offset);
+  estimate_.attested_offset = Duration::min();
+  if (estimate_.is_reading_bounded(now, estimate_.correct_reading(now, wall_clock))) {
+    saved_offset_ = {};
+  } else if (site_offsets.size() > 1) {
+    std::ranges::nth_element(site_offsets, site_offsets.begin() + 1, std::greater(), &OffsetInterval::lower);
+    estimate_.attested_offset = site_offsets[1].lower;
+  }
   return estimate_;
 }
 

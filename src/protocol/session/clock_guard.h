@@ -20,6 +20,8 @@ inline bool is_clock_wrong(Duration error) { return std::chrono::abs(error) > kM
 
 // What a node knows about the offset of a remote clock. The default is no knowledge.
 struct OffsetInterval {
+  bool operator==(const OffsetInterval&) const = default;
+
   Duration lower = Duration::min();
   Duration upper = Duration::max();
 };
@@ -29,6 +31,11 @@ struct ClusterClock {
   // Returns `wall_clock` if it is within kMaxClockError of the estimate, and otherwise the estimate, but at
   // least the leading clock. Returns 0 until a majority of sites has been heard.
   uint64_t correct_reading(Time now, uint64_t wall_clock) const;
+  // True if `corrected_clock`, a result of correct_reading, is within kMaxClockError of the cluster time.
+  bool is_reading_bounded(Time now, uint64_t corrected_clock) const;
+  // Returns a time that the wall clocks of two sites have reached, or 0 if the estimate makes that
+  // unnecessary.
+  uint64_t get_attested_clock(Time now) const;
   // Returns how far `wall_clock` is certainly ahead of the cluster time, or behind it if negative.
   Duration measure_error(Time now, uint64_t wall_clock) const;
 
@@ -36,12 +43,17 @@ struct ClusterClock {
   // An estimate of the highest offset among the nodes whose clocks are not wrong. All nodes follow that
   // clock, so that a commit has a higher stamp than those that were confirmed before it began.
   Duration leading_offset = Duration::min();
+  // No clock that the node hears agrees with `offset`, so its monotonic clock may have stopped or drifted.
+  bool is_contradicted = false;
+  // The second highest offset among the sites, while the estimate has no bound.
+  Duration attested_offset = Duration::min();
 };
 
 class ClockGuard {
  public:
-  // `topology` must outlive the guard.
-  ClockGuard(const Topology& topology, NodeId node);
+  // `topology` must outlive the guard. `saved_offset` is the ClusterClock::offset of the node's previous
+  // process, if the machine has not rebooted since.
+  ClockGuard(const Topology& topology, NodeId node, OffsetInterval saved_offset = {});
 
   // `peer` read `wall_clock` between `request_time` and `now`, and then had `highest_clock` as its
   // estimate_highest_clock.
@@ -63,12 +75,16 @@ class ClockGuard {
   };
 
   Duration compute_leading_offset(Time now, bool includes_leads) const;
+  // True if a recent sample is within kMaxClockError of `offset`.
+  bool has_agreeing_sample(Time now, const OffsetInterval& offset) const;
 
   const Topology& topology_;
   const NodeId node_;
   // Indexed by NodeId.
   std::vector<Sample> samples_;
   ClusterClock estimate_;
+  // It is the default once the estimate has adopted it, or has a bound without it.
+  OffsetInterval saved_offset_;
   // ClusterClock::leading_offset without Sample::lead.
   Duration sampled_leading_offset_ = Duration::min();
 };

@@ -22,7 +22,7 @@ PeerSessions::PeerSessions(const SessionConfig& config, SessionHost& host, Time 
       hellos_(topology_.nodes.size()),
       link_monitor_(topology_, config.node),
       failure_detector_(config.node, config.failure_timeout, now),
-      clock_guard_(topology_, config.node) {
+      clock_guard_(topology_, config.node, config.saved_clock_offset) {
   failure_detector_.set_topology(topology_);
 }
 

@@ -49,6 +49,8 @@ struct SessionConfig {
   ProcessId process = 0;
   Duration max_start_delay = std::chrono::seconds(1);
   Duration failure_timeout = Timeouts({}).node_failure;
+  // As in ClockGuard.
+  OffsetInterval saved_clock_offset;
 };
 
 class PeerSessions {

@@ -204,6 +204,7 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, D
   const Duration clock_error = runtime.get_peer_exchange().get_clock_error();
   status.set_clock_error_us(clock_error.count());
   status.set_is_clock_wrong(is_clock_wrong(clock_error));
+  status.set_is_time_unknown(runtime.get_peer_exchange().is_time_unknown());
   add_resource_usage(node.data_directory, status);
   status.set_disk_available_bytes(monitor.get_disk_monitor().get_available_bytes());
   status.set_is_disk_space_low(monitor.get_disk_monitor().get_space() != DiskSpace::kSufficient);

@@ -164,10 +164,14 @@ absl::Status NodeRuntime::start_node() {
   start_ = {generate_random_seed() | 1, storage_->get_incarnations(), storage_->get_waiver()};
 
   PeerListener& listener = *this;
-  exchange_ = std::make_unique<PeerExchange>(listener, options_.limits);
-  const SessionConfig session_config{&topology_, options_.node, start_.process,
+  exchange_ = std::make_unique<PeerExchange>(listener, options_.limits,
+                                             config_.get_local_witness_name(options_.node));
+  const SessionConfig session_config{&topology_,
+                                     options_.node,
+                                     start_.process,
                                      options_.limits.max_start_delay,
-                                     Timeouts(config_.protocol).node_failure};
+                                     Timeouts(config_.protocol).node_failure,
+                                     exchange_->read_saved_clock_offset()};
   TransportOptions transport_options = make_transport_options(config_, topology_, options_);
   transport_options.get_next_poll_time = [this](Time now) { return tick_clock_.get_next_input_time(now); };
   return exchange_->start_exchange(session_config, std::move(transport_options));

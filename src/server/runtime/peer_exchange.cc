@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "server/logging.h"
+#include "storage/log/local_witness.h"
 
 namespace tideline {
 namespace {
@@ -19,8 +20,13 @@ constexpr size_t kMaxQueuedLoadReportCount = size_t{4} * kMaxNodeCount;
 
 }  // namespace
 
-PeerExchange::PeerExchange(PeerListener& listener, const ServerLimits& limits)
-    : listener_(listener), limits_(limits) {}
+PeerExchange::PeerExchange(PeerListener& listener, const ServerLimits& limits, std::string witness_name)
+    : listener_(listener), limits_(limits), witness_name_(std::move(witness_name)) {}
+
+OffsetInterval PeerExchange::read_saved_clock_offset() const {
+  const auto bounds = LocalWitness::read_clock_offset(witness_name_);
+  return bounds ? OffsetInterval{Duration((*bounds)[0]), Duration((*bounds)[1])} : OffsetInterval();
+}
 
 absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
                                           TransportOptions transport_options) {
@@ -108,6 +114,11 @@ Duration PeerExchange::get_clock_error() const {
   return clock_error_;
 }
 
+bool PeerExchange::is_time_unknown() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return is_time_unknown_;
+}
+
 std::vector<LinkState> PeerExchange::get_links() const {
   const std::lock_guard lock(sessions_mutex_);
   return links_;
@@ -191,8 +202,19 @@ void PeerExchange::receive_load_report(std::string_view bytes) {
 void PeerExchange::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
   links_.assign(links.begin(), links.end());
   listener_.update_links(links, clock);
+  record_clock(clock);
+}
+
+void PeerExchange::record_clock(const ClusterClock& clock) {
+  const Time now = read_monotonic_clock();
+  const uint64_t wall_clock = get_wall_clock();
+  const bool is_bounded = clock.is_reading_bounded(now, clock.correct_reading(now, wall_clock));
+  if (std::exchange(is_time_unknown_, !is_bounded) == is_bounded)
+    log_event(is_bounded ? "cluster time is known" : "cluster time is unknown");
+  if (is_bounded && std::exchange(saved_clock_offset_, clock.offset) != clock.offset)
+    LocalWitness::save_clock_offset(witness_name_, {clock.offset.lower.count(), clock.offset.upper.count()});
   const bool was_clock_wrong = is_clock_wrong(clock_error_);
-  clock_error_ = clock.measure_error(read_monotonic_clock(), get_wall_clock());
+  clock_error_ = clock.measure_error(now, wall_clock);
   if (is_clock_wrong(clock_error_) == was_clock_wrong) return;
   log_event(was_clock_wrong ? "wall clock is correct" : "wall clock is wrong",
             {{"error_ms", clock_error_ / milliseconds(1)}});

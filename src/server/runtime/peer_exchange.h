@@ -35,9 +35,11 @@ class PeerListener {
 // Between `start_exchange` and `stop_exchange`, all methods are thread-safe.
 class PeerExchange final : private SessionHost {
  public:
-  PeerExchange(PeerListener& listener, const ServerLimits& limits);
+  // The local witness `witness_name` keeps the estimate of the cluster time for the node's next process.
+  PeerExchange(PeerListener& listener, const ServerLimits& limits, std::string witness_name);
   ~PeerExchange() override { stop_exchange(); }
 
+  OffsetInterval read_saved_clock_offset() const;
   absl::Status start_exchange(const SessionConfig& session_config, TransportOptions transport_options);
   // Drops all later frames from peers. The listener is not called after it returns.
   void stop_receiving();
@@ -60,6 +62,8 @@ class PeerExchange final : private SessionHost {
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
   // negative.
   Duration get_clock_error() const;
+  // True if the estimate of the cluster time had no bound at the last comparison.
+  bool is_time_unknown() const;
   // Both are indexed by NodeId.
   std::vector<LinkState> get_links() const;
   absl::Status reload_certificates(const TlsFiles& files) { return transport_->reload_certificates(files); }
@@ -70,6 +74,7 @@ class PeerExchange final : private SessionHost {
   Time run_sessions(std::vector<OutgoingFrame>& frames);
   void receive_frames(std::vector<IncomingFrame>& frames);
   void wait_for_acknowledgements() const;
+  void record_clock(const ClusterClock& clock);
 
   void send_frame(NodeId receiver, std::string frame) override;
   void start_workers() override { listener_.start_workers(); }
@@ -80,6 +85,7 @@ class PeerExchange final : private SessionHost {
 
   PeerListener& listener_;
   const ServerLimits limits_;
+  const std::string witness_name_;
 
   // Used only by the transport's callbacks, which run one at a time.
   std::optional<FrameScheduler> scheduler_;
@@ -102,6 +108,8 @@ class PeerExchange final : private SessionHost {
   std::vector<LinkState> links_;
   std::vector<std::string> load_reports_;
   Duration clock_error_{0};
+  bool is_time_unknown_ = false;
+  OffsetInterval saved_clock_offset_;
   bool is_receiving_ = true;
 
   std::unique_ptr<Transport> transport_;

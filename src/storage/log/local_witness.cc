@@ -12,7 +12,9 @@
 #include <fstream>
 #include <optional>
 #include <system_error>
+#include <tuple>
 
+#include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "storage/io/checksum.h"
 #include "storage/io/storage_error.h"
@@ -105,6 +107,23 @@ std::optional<uint64_t> LocalWitness::read_segment_salt(const std::string& name)
   const std::optional<SyncPosition> position = read_position(descriptor);
   close(descriptor);
   return position ? std::optional(position->segment_salt) : std::nullopt;
+}
+
+std::optional<std::array<int64_t, 2>> LocalWitness::read_clock_offset(const std::string& name) {
+  const FileDescriptor descriptor(shm_open(name.c_str(), O_RDONLY, 0));
+  std::array<int64_t, 2> bounds{};
+  if (!read_position(descriptor.get_descriptor()) ||
+      pread(descriptor.get_descriptor(), &bounds, sizeof(bounds), sizeof(SyncPosition)) != sizeof(bounds)) {
+    return std::nullopt;
+  }
+  return bounds;
+}
+
+void LocalWitness::save_clock_offset(const std::string& name, const std::array<int64_t, 2>& bounds) {
+  const FileDescriptor descriptor(shm_open(name.c_str(), O_RDWR, 0));
+  // After a failure, the next process has an earlier offset or none. It checks either against the clocks.
+  if (read_position(descriptor.get_descriptor()))
+    std::ignore = pwrite(descriptor.get_descriptor(), &bounds, sizeof(bounds), sizeof(SyncPosition));
 }
 
 WaiverToken WaiverToken::create_token(const std::string& witness_name) {

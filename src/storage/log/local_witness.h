@@ -3,6 +3,7 @@
 // which the disk cannot. A process locks its witness.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -43,6 +44,10 @@ class LocalWitness {
   // Returns the salt of the segment of the last recorded sync. A log without that segment gets a new
   // incarnation.
   static std::optional<uint64_t> read_segment_salt(const std::string& name);
+  // The witness also keeps the bounds of the cluster time's offset from the monotonic clock, which are valid
+  // until a reboot too. Any thread may call these. Saving has no effect without a witness.
+  static std::optional<std::array<int64_t, 2>> read_clock_offset(const std::string& name);
+  static void save_clock_offset(const std::string& name, const std::array<int64_t, 2>& bounds);
 
   // The recovered log ends at `sequence`, and its segments have the salts `segment_salts`.
   StartEvidence collect_evidence(std::span<const uint64_t> segment_salts, LogSequence sequence) const;

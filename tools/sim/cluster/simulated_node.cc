@@ -60,14 +60,22 @@ void SimulatedNode::start_process(const SiteWaiver& waiver) {
   if (is_running() || !is_member()) return;
   cluster_.environment.print_trace("node {} starts", id_);
   // The machines of a node share its clocks.
+  const Time previous_time = clock_.get_time();
   if (!has_other_machine()) clock_.reset_monotonic_time();
+  // A real monotonic clock continues until a reboot, so the saved offset keeps its meaning.
+  OffsetInterval clock_offset = machine_->witness ? machine_->witness->clock_offset : OffsetInterval();
+  if (clock_offset != OffsetInterval()) {
+    for (Duration* bound : {&clock_offset.lower, &clock_offset.upper})
+      *bound += previous_time - clock_.get_time();
+  }
   // A backup from before this node joined is an empty disk, since `init` never ran here.
   if (!machine_->disk.topology && id_ >= cluster_.spec.get_first_topology().nodes.size()) machine_->disk = {};
   // `join` and `rebuild` get the topology from a peer.
   if (Disk& disk = machine_->disk; !disk.topology && !disk.replica_shards && disk.is_log_lost())
     disk.topology = cluster_.published_topology;
   open_log();
-  machine_->process = std::make_unique<SimulatedProcess>(cluster_, id_, machine_->disk, clock_, waiver);
+  machine_->process =
+      std::make_unique<SimulatedProcess>(cluster_, id_, machine_->disk, clock_, waiver, clock_offset);
   update_suspension();
 }
 
@@ -76,9 +84,10 @@ void SimulatedNode::crash_process(UnsyncedWrites unsynced_writes) {
   cluster_.environment.print_trace("node {} stops", id_);
   if (unsynced_writes == UnsyncedWrites::kKeepSome) machine_->process->persist_some_unsynced_writes();
   past_counters_ = get_counters();
+  const OffsetInterval clock_offset = machine_->process->get_saved_clock_offset();
   machine_->process.reset();
   const Disk& disk = machine_->disk;
-  machine_->witness = {disk.incarnations.get_current(), disk.log_sequence, disk.last_sync_time};
+  machine_->witness = {disk.incarnations.get_current(), disk.log_sequence, disk.last_sync_time, clock_offset};
   is_paused_ = false;
   is_shutting_down_ = false;
   cluster_.sends.disconnect_sends(id_);

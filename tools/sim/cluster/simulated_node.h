@@ -30,6 +30,8 @@ class SimulatedNode {
   bool is_member() const;
   void start_process(const SiteWaiver& waiver = {});
   void crash_process(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
+  // Makes the next process start without the cluster time that the stopped one has saved.
+  void forget_clock_offset() { machine_->witness.value().clock_offset = {}; }
   // Crashes the whole machine, which loses its local witness.
   void cut_power(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
   // Starts a planned stop. The process exits once its workers are drained.
@@ -77,6 +79,7 @@ class SimulatedNode {
       Incarnation incarnation = kInitialIncarnation;
       LogSequence log_sequence = 0;
       Time last_sync_time;
+      OffsetInterval clock_offset;
     };
 
     MachineId id = kUnknownMachine;

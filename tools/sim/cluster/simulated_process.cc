@@ -3,7 +3,7 @@
 namespace tideline::sim {
 
 SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                                   const SiteWaiver& waiver)
+                                   const SiteWaiver& waiver, const OffsetInterval& saved_clock_offset)
     : cluster_(cluster),
       clock_(clock),
       storage_{cluster.environment,
@@ -22,8 +22,10 @@ SimulatedProcess::SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& d
       sessions_({.topology = &topology_,
                  .node = node,
                  .process = start_.process,
-                 .failure_timeout = Timeouts(cluster.spec.options).node_failure},
-                *this, clock.get_time()) {
+                 .failure_timeout = Timeouts(cluster.spec.options).node_failure,
+                 .saved_clock_offset = saved_clock_offset},
+                *this, clock.get_time()),
+      saved_clock_offset_(saved_clock_offset) {
   session_alarm_.request_after(Duration(0));
 }
 
@@ -114,6 +116,9 @@ void SimulatedProcess::update_links(std::span<const LinkState> links, const Clus
   links_.assign(links.begin(), links.end());
   for (LinkState& link : links_) link.relay = cluster_.spec.has_relays ? link.relay : kNoNode;
   cluster_clock_ = clock;
+  const Time now = clock_.get_time();
+  if (clock.is_reading_bounded(now, clock.correct_reading(now, get_wall_clock())))
+    saved_clock_offset_ = clock.offset;
   post_links();
 }
 

@@ -15,13 +15,14 @@ namespace tideline::sim {
 class SimulatedProcess final : private SessionHost {
  public:
   SimulatedProcess(ClusterContext& cluster, NodeId node, Disk& disk, const NodeClock& clock,
-                   const SiteWaiver& waiver);
+                   const SiteWaiver& waiver, const OffsetInterval& saved_clock_offset);
   ~SimulatedProcess() override;
 
   const NodeStart& get_start() const { return start_; }
   // Not empty once a worker has stopped the node. The process then does nothing until it is destroyed.
   const std::string& get_exit_reason() const { return exit_reason_; }
   const NodeMemory& get_memory() const { return *memory_; }
+  const OffsetInterval& get_saved_clock_offset() const { return saved_clock_offset_; }
   const Topology& get_topology() const { return topology_; }
   // Saves the confirmed `topology` and then applies it, unless the node has that version or a later one.
   void adopt_topology(const Topology& topology);
@@ -71,6 +72,7 @@ class SimulatedProcess final : private SessionHost {
   PeerSessions sessions_;
   std::vector<LinkState> links_;
   ClusterClock cluster_clock_;
+  OffsetInterval saved_clock_offset_;
 };
 
 }  // namespace tideline::sim
