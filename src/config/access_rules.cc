@@ -16,18 +16,36 @@ using Names = TableReader::Names;
 
 // RFC 5280 allows 20 bytes.
 constexpr size_t kMaxSerialDigitCount = 40;
+// A hash of the issuer's key, of at most 512 bits.
+constexpr size_t kMaxKeyIdDigitCount = 128;
 
-std::string read_serial_number(const TableReader& root, const std::string& text) {
+// Returns an empty string unless `text` is a positive hexadecimal number.
+std::string normalize_number(const std::string& text, size_t max_digit_count) {
   std::string digits = absl::AsciiStrToUpper(absl::StrReplaceAll(text, {{":", ""}}));
   digits.erase(0, digits.find_first_not_of('0'));
-  if (digits.empty() || digits.size() > kMaxSerialDigitCount ||
-      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+  return digits.size() <= max_digit_count && std::ranges::all_of(digits, absl::ascii_isxdigit) ? digits : "";
+}
+
+std::string read_revoked_serial(const TableReader& root, const std::string& text) {
+  const size_t separator = text.find('/');
+  const bool has_issuer = separator != std::string::npos;
+  std::string serial = normalize_number(has_issuer ? text.substr(separator + 1) : text, kMaxSerialDigitCount);
+  if (serial.empty()) {
     root.report_error("revoked_serials",
                       fmt::format("{:?} is not a serial number; expected up to {} hexadecimal digits, as "
                                   "`openssl x509 -noout -serial -in FILE` prints them after \"serial=\"",
                                   text, kMaxSerialDigitCount));
   }
-  return digits;
+  if (!has_issuer) return serial;
+  const std::string key_id = normalize_number(text.substr(0, separator), kMaxKeyIdDigitCount);
+  if (key_id.empty()) {
+    root.report_error(
+        "revoked_serials",
+        fmt::format("{:?} does not start with the key id of an issuer; expected the hexadecimal digits "
+                    "that `openssl x509 -noout -ext authorityKeyIdentifier -in FILE` prints",
+                    text));
+  }
+  return key_id + "/" + serial;
 }
 
 Names read_prefixes(const TableReader& table, std::string_view key) {
@@ -45,7 +63,7 @@ Names read_prefixes(const TableReader& table, std::string_view key) {
 AccessRules read_access_rules(const TableReader& root) {
   AccessRules rules{.requires_site_prefix = root.get_boolean("require_site_prefix", false)};
   for (const std::string& text : root.get_strings("revoked_serials", Names()))
-    rules.revoked_serials.push_back(read_serial_number(root, text));
+    rules.revoked_serials.push_back(read_revoked_serial(root, text));
   std::set<std::string> names;
   for (const TableReader& table : root.get_tables("clients", {"name", "read", "write"})) {
     std::string name = table.get_string("name");

@@ -19,9 +19,10 @@ struct Grant {
 };
 
 struct AccessRules {
-  // If it is empty, every certificate may do all that its role allows.
+  // Until it has had an entry, every certificate may do all that its role allows.
   std::vector<Grant> grants;
-  // In upper-case hexadecimal, without leading zeros.
+  // Each is SERIAL, or KEY_ID/SERIAL with the certificate's authority key identifier, in upper-case
+  // hexadecimal without leading zeros.
   std::vector<std::string> revoked_serials;
   // Transactions may only name partitions that start with the prefix of a site.
   bool requires_site_prefix = false;

@@ -16,23 +16,65 @@ STACK_OF(X509) * get_intermediates(SSL_CTX* context) {
   return intermediates;
 }
 
-using SerialSet = std::set<std::string>;
+std::string format_number(const OpenSslHandle<BIGNUM>& number) {
+  const OpenSslHandle<BIO> text(BIO_new(BIO_s_mem()));
+  TIDELINE_CHECK(number != nullptr && BN_print(text.get(), number.get()) == 1);
+  return take_bio_content(text.get());
+}
 
-// Returns the index under which an X509_STORE owns its SerialSet.
+OpenSslHandle<X509_STORE_CTX> make_verifier(SSL_CTX* context, X509* certificate,
+                                            STACK_OF(X509) * intermediates) {
+  OpenSslHandle<X509_STORE_CTX> verifier(X509_STORE_CTX_new());
+  TIDELINE_CHECK(
+      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) == 1 &&
+      X509_STORE_CTX_set_purpose(verifier.get(), X509_PURPOSE_SSL_CLIENT) == 1);
+  return verifier;
+}
+
+// A serial number is unique only for one issuer. So an entry without an issuer spares the authorities of this
+// process's own chain: it cannot mean them, because the process would refuse itself.
+class RevocationList {
+ public:
+  // `context` has no RevocationList yet.
+  RevocationList(const std::vector<std::string>& entries, SSL_CTX* context)
+      : entries_(entries.begin(), entries.end()) {
+    const auto verifier =
+        make_verifier(context, SSL_CTX_get0_certificate(context), get_intermediates(context));
+    if (X509_verify_cert(verifier.get()) != 1) ERR_clear_error();
+    const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(verifier.get());
+    for (int index = 1; index < sk_X509_num(chain); ++index)
+      own_authorities_.insert(format_issuer_and_serial(sk_X509_value(chain, index)));
+  }
+
+  bool is_revoked(X509* certificate, bool is_authority) const {
+    const std::string name = format_issuer_and_serial(certificate);
+    if (entries_.contains(name)) return true;
+    return entries_.contains(format_serial_number(certificate)) &&
+           !(is_authority && own_authorities_.contains(name));
+  }
+
+ private:
+  const std::set<std::string> entries_;
+  std::set<std::string> own_authorities_;
+};
+
+// Returns the index under which an X509_STORE owns its RevocationList.
 int get_revocation_index() {
   static const int index = X509_STORE_get_ex_new_index(
       0, nullptr, nullptr, nullptr,
       [](void* /*parent*/, void* value, CRYPTO_EX_DATA* /*data*/, int /*index*/, long /*number*/,
-         void* /*pointer*/) { delete static_cast<SerialSet*>(value); });
+         void* /*pointer*/) { delete static_cast<RevocationList*>(value); });
   return index;
 }
 
 // OpenSSL calls it for each certificate of a chain, and after each error.
 int check_revocation(int is_valid, X509_STORE_CTX* verifier) {
   if (is_valid == 0) return 0;
-  const auto* serials = static_cast<const SerialSet*>(
+  const auto* list = static_cast<const RevocationList*>(
       X509_STORE_get_ex_data(X509_STORE_CTX_get0_store(verifier), get_revocation_index()));
-  if (!serials->contains(format_serial_number(X509_STORE_CTX_get_current_cert(verifier)))) return 1;
+  if (!list->is_revoked(X509_STORE_CTX_get_current_cert(verifier),
+                        X509_STORE_CTX_get_error_depth(verifier) > 0))
+    return 1;
   X509_STORE_CTX_set_error(verifier, X509_V_ERR_CERT_REVOKED);
   return 0;
 }
@@ -59,9 +101,9 @@ absl::StatusOr<OpenSslHandle<SSL_CTX>> load_tls_context(const TlsFiles& files) {
     return make_error(files.private_key, take_openssl_error());
   }
   X509_STORE* const store = SSL_CTX_get_cert_store(context.get());
-  TIDELINE_CHECK(
-      X509_STORE_set_ex_data(store, get_revocation_index(),
-                             new SerialSet(files.revoked_serials.begin(), files.revoked_serials.end())) == 1);
+  if (files.revoked_serials.empty()) return context;
+  TIDELINE_CHECK(X509_STORE_set_ex_data(store, get_revocation_index(),
+                                        new RevocationList(files.revoked_serials, context.get())) == 1);
   X509_STORE_set_verify_cb(store, check_revocation);
   return context;
 }
@@ -77,10 +119,17 @@ OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text) {
 }
 
 std::string format_serial_number(const X509* certificate) {
-  const OpenSslHandle<BIGNUM> number(ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate), nullptr));
-  const OpenSslHandle<BIO> text(BIO_new(BIO_s_mem()));
-  TIDELINE_CHECK(number != nullptr && BN_print(text.get(), number.get()) == 1);
-  return take_bio_content(text.get());
+  return format_number(
+      OpenSslHandle<BIGNUM>(ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate), nullptr)));
+}
+
+std::string format_issuer_and_serial(X509* certificate) {
+  std::string key_id;
+  if (const ASN1_OCTET_STRING* const bytes = X509_get0_authority_key_id(certificate)) {
+    key_id = format_number(
+        OpenSslHandle<BIGNUM>(BN_bin2bn(ASN1_STRING_get0_data(bytes), ASN1_STRING_length(bytes), nullptr)));
+  }
+  return key_id + "/" + format_serial_number(certificate);
 }
 
 std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain) {
@@ -94,10 +143,7 @@ std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain) {
 }
 
 ChainVerdict verify_chain(SSL_CTX* context, X509* certificate, STACK_OF(X509) * intermediates) {
-  const OpenSslHandle<X509_STORE_CTX> verifier(X509_STORE_CTX_new());
-  TIDELINE_CHECK(
-      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) == 1 &&
-      X509_STORE_CTX_set_purpose(verifier.get(), X509_PURPOSE_SSL_CLIENT) == 1);
+  const auto verifier = make_verifier(context, certificate, intermediates);
   ChainVerdict verdict;
   if (X509_verify_cert(verifier.get()) != 1) {
     verdict.status = absl::PermissionDeniedError(

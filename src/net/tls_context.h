@@ -22,8 +22,9 @@ absl::StatusOr<OpenSslHandle<SSL_CTX>> load_tls_context(const TlsFiles& files);
 // Returns the certificates in `text`, up to the first malformed one.
 OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text);
 
-// Returns it in the form of TlsFiles::revoked_serials.
+// These return the two forms of an entry of TlsFiles::revoked_serials.
 std::string format_serial_number(const X509* certificate);
+std::string format_issuer_and_serial(X509* certificate);
 
 // Returns the first expiry of a certificate in `chain`, since the Unix epoch.
 std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain);

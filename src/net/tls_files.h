@@ -11,7 +11,7 @@ struct TlsFiles {
   std::filesystem::path ca_certificate;
   std::filesystem::path certificate;
   std::filesystem::path private_key;
-  // A chain with one of these serial numbers is invalid. Upper-case hexadecimal, without leading zeros.
+  // See AccessRules::revoked_serials.
   std::vector<std::string> revoked_serials;
 };
 

@@ -23,6 +23,13 @@ TEST(AccessRulesTest, ReadsAndWritesAllRules) {
   EXPECT_EQ(parse_rules("").access, AccessRules());
 }
 
+TEST(AccessRulesTest, ReadsTheIssuerOfASerialNumber) {
+  EXPECT_THAT(parse_rules("revoked_serials = ['0a:1b/01f0']").access.revoked_serials,
+              testing::ElementsAre("A1B/1F0"));
+  EXPECT_THAT([] { parse_rules("revoked_serials = ['CN=ca/1B']"); }, throws_error("key id of an issuer"));
+  EXPECT_THAT([] { parse_rules("revoked_serials = ['1B/']"); }, throws_error("is not a serial number"));
+}
+
 TEST(AccessRulesTest, NamesEachMistake) {
   const std::string shop = "[[clients]]\nname = 'shop'\n";
   EXPECT_THAT([] { parse_rules("revoked_serials = ['serial=1B']"); }, throws_error("is not a serial number"));

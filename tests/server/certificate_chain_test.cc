@@ -94,6 +94,42 @@ TEST_F(CertificateChainTest, RefusesAClientChainOverTheSizeLimit) {
             grpc::StatusCode::UNAVAILABLE);
 }
 
+TEST_F(CertificateChainTest, SerialWithoutIssuerSparesTheNodesOwnAuthority) {
+  const OpenSslHandle<X509> client = read_certificate(client_file_);
+  X509_set_serialNumber(client.get(), X509_get_serialNumber(intermediate_.get()));
+  replace_file(client_file_, sign_certificate(client, directory_, 1h) +
+                                 sign_certificate(intermediate_, root_directory_, 1h));
+  cluster_.start_node(0);
+  const auto channel = cluster_.connect_to_node(0, CertificateRole::kClient);
+  EXPECT_EQ(try_describe(channel), grpc::StatusCode::OK);
+  const AccessRules rules{.revoked_serials = {net::format_serial_number(client.get())}};
+  ASSERT_TRUE(cluster_.get_server(0).reload_access(rules).ok());
+  EXPECT_EQ(try_describe(channel), grpc::StatusCode::UNAUTHENTICATED);
+  EXPECT_EQ(try_describe(cluster_.connect_to_node(0, CertificateRole::kAdmin)), grpc::StatusCode::OK);
+}
+
+TEST_F(CertificateChainTest, SerialWithIssuerRevokesOnlyTheCertificateOfThatIssuer) {
+  cluster_.start_node(0);
+  const auto channel = cluster_.connect_to_node(0, CertificateRole::kClient);
+  const OpenSslHandle<X509> client = read_certificate(client_file_);
+  const auto try_with_revocation = [&](const std::string& entry) {
+    EXPECT_TRUE(cluster_.get_server(0).reload_access({.revoked_serials = {entry}}).ok());
+    return try_describe(channel);
+  };
+  EXPECT_EQ(try_with_revocation("AB/" + net::format_serial_number(client.get())), grpc::StatusCode::OK);
+  EXPECT_EQ(try_with_revocation(net::format_issuer_and_serial(client.get())),
+            grpc::StatusCode::UNAUTHENTICATED);
+}
+
+TEST_F(CertificateChainTest, SerialWithoutIssuerRevokesAnotherIntermediateAuthority) {
+  ASN1_INTEGER_set(X509_get_serialNumber(intermediate_.get()), 0x1000);
+  replace_client_chain(1h, 1h);
+  cluster_.start_node(0);
+  ASSERT_TRUE(cluster_.get_server(0).reload_access({.revoked_serials = {"1000"}}).ok());
+  EXPECT_EQ(try_describe(cluster_.connect_to_node(0, CertificateRole::kClient)),
+            grpc::StatusCode::UNAUTHENTICATED);
+}
+
 class ClientExpiryTest : public CertificateChainTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IsIntermediateFirst, ClientExpiryTest, testing::Bool());
 
