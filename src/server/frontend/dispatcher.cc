@@ -157,7 +157,7 @@ void Dispatcher::start_attempt(uint32_t slot, const Transaction& transaction) {
 }
 
 bool Dispatcher::may_resend(const PendingSend& send) const {
-  return runtime_.get_state() == NodeState::kServing && !send.sink->is_abandoned();
+  return runtime_.get_state() == NodeState::kServing && !send.sink->is_abandoned() && !send.is_resend_denied;
 }
 
 bool Dispatcher::try_schedule_resend(uint32_t slot, const Answer& answer, Time now) {
@@ -179,7 +179,7 @@ void Dispatcher::start_resends(Time now) {
   // A node that is stopping returns all of them to their clients at once.
   const Time due_time = runtime_.get_state() == NodeState::kServing ? now : Time::max();
   while (const std::optional<ResendSchedule::Resend> resend = resend_schedule_.take_due_resend(due_time)) {
-    const PendingSend& send = sends_[resend->slot];
+    PendingSend& send = sends_[resend->slot];
     if (!may_resend(send)) {
       route_answer(resend->slot,
                    make_abort_answer(send.sink->is_abandoned() ? Cause::kCancelled : Cause::kNodeStopping),
@@ -188,6 +188,15 @@ void Dispatcher::start_resends(Time now) {
     }
     TIDELINE_CHECK(parser_.parse_transaction({send.request.get(), send.request_bytes}).ok());
     Transaction transaction = parser_.get_transaction();
+    send.sink->refresh_authorization();
+    send.is_resend_denied = !send.sink->authorize_transaction(transaction).ok();
+    if (send.is_resend_denied) {
+      // The client gets the abort of the last attempt, and its own resend gets the denial.
+      Answer answer = make_abort_answer(resend->cause);
+      answer.age = resend->age;
+      route_answer(resend->slot, answer, now);
+      continue;
+    }
     transaction.age = resend->age;
     start_attempt(resend->slot, transaction);
   }

@@ -30,6 +30,8 @@ class AnswerSink {
   virtual ClientName get_client_name() const = 0;
   // Fails with PermissionDenied and the cause, which it logs.
   virtual absl::Status authorize_transaction(const Transaction& transaction) = 0;
+  // Makes the next authorize_transaction apply the current rules and the expiry of the caller's certificate.
+  virtual void refresh_authorization() = 0;
   // False if the caller may not read the results of other requests, whose partitions are not stored.
   virtual bool may_see_stored_results() const = 0;
   // True once the client has cancelled the call, its deadline has passed or its connection has closed.
@@ -101,6 +103,8 @@ class Dispatcher {
     bool has_results : 1 = false;
     bool has_answer : 1 = false;
     bool is_cancelled : 1 = false;
+    // Its caller has lost the permission for it since its first attempt.
+    bool is_resend_denied : 1 = false;
     bool has_operations : 1 = false;
     bool is_look_up : 1 = false;
     // Its provisional answer had large results, which the node keeps until the final answer.

@@ -81,7 +81,6 @@ class StreamCall final : public Call, private AnswerSink {
     if (state_ == State::kOpen && environment_.runtime.get_state() != NodeState::kServing) {
       begin_closing(check_serving(environment_.runtime));
     }
-    close_if_access_ended();
     if (environment_.now >= next_stall_check_) {
       next_stall_check_ = environment_.now + kStallCheckInterval;
       pacer_.mark_stalled_groups(environment_.timeout_time);
@@ -181,6 +180,7 @@ class StreamCall final : public Call, private AnswerSink {
 
   // Dispatches transactions of the current batch, and reads the next batch when none is left.
   void consume_input() {
+    close_if_access_ended();
     if (!dispatch_deferred_reads()) schedule_flush();
     const size_t last_transaction = next_transaction_ + kMaxDispatchCount;
     for (; next_transaction_ < transactions_.size(); ++next_transaction_) {
@@ -204,6 +204,7 @@ class StreamCall final : public Call, private AnswerSink {
   absl::Status authorize_transaction(const Transaction& transaction) override {
     return check_permissions(transaction);
   }
+  void refresh_authorization() override { refresh_access(); }
   bool may_see_stored_results() const override { return may_read_all_partitions(); }
   bool is_abandoned() const override { return state_ == State::kClosed; }
   SendWindow& get_window() override { return window_; }
