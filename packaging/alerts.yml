@@ -93,6 +93,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A certificate of the node's chain expires within 30 days."
+      - alert: TidelineAccessReloadFailed
+        expr: tideline_failed_access_reloads > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A node or an archiver still enforces its previous grants and revocations. `tideline status` names it."
       - alert: TidelineSendsAborted
         expr: rate(tideline_aborted_sends_total[5m]) / ignoring (cause) group_left rate(tideline_sends_total[5m]) > 0.01
         for: 10m

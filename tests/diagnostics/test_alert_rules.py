@@ -35,6 +35,7 @@ CASES = {
     "tideline_disk_available_bytes": ("9000-1x180", "9000-9x180", "DiskFilling"),
     "tideline_disk_reserve_bytes": ("1000+0x180", None, None),
     "tideline_certificate_expiry_timestamp_seconds": ("2.7e6+0x180", "2.5e6+0x180", "CertificateExpiring"),
+    "tideline_failed_access_reloads": (ZERO, ONE, "AccessReloadFailed"),
     'tideline_aborted_sends_total{cause="lock_timeout"}': ("0+5x180", "0+20x180", "SendsAborted"),
     "tideline_sends_total": ("0+1000x180", None, None),
     'tideline_unknown_sends_total{cause="send_timeout"}': (GROWN_ONCE, GROWING, "OutcomesUnknown"),

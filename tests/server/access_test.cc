@@ -2,6 +2,7 @@
 #include "base/check.h"
 #include "net/tls_context.h"
 #include "server/test_client.h"
+#include "tideline/v1/replica.grpc.pb.h"
 
 namespace tideline {
 namespace {
@@ -116,6 +117,37 @@ TEST_F(AccessTest, ReloadAppliesToOpenStreamsAndConnections) {
   const grpc::Status status = try_execute(shop, make_get("shop/a"));
   EXPECT_EQ(status.error_code(), grpc::PERMISSION_DENIED);
   EXPECT_THAT(status.error_message(), HasSubstr("none with the name \"shop\""));
+}
+
+TEST_F(AccessTest, DeletingTheLastGrantAllowsNothingUntilTheMarkerIsDeleted) {
+  ASSERT_TRUE(reload_node({.grants = {{"shop", {"shop/"}}}}).ok());
+  ASSERT_TRUE(reload_node({}).ok());
+  const auto describe_cluster = [&] {
+    v1::ClusterDescription description;
+    return v1::Tideline::NewStub(connect_shop())->Describe(make_context().get(), {}, &description);
+  };
+  EXPECT_EQ(try_execute(connect_shop(), make_put("bank/a", "stolen")).error_code(), grpc::PERMISSION_DENIED);
+  cluster_.stop_node(0);
+  cluster_.start_node(0);
+  EXPECT_THAT(describe_cluster().error_message(), HasSubstr("delete the file grants_required"));
+
+  cluster_.stop_node(0);
+  ASSERT_TRUE(fs::remove(cluster_.get_config().nodes[0].data_directory / "grants_required"));
+  cluster_.start_node(0);
+  EXPECT_TRUE(describe_cluster().ok());
+}
+
+TEST_F(AccessTest, AnnouncedFeedAddressHasTheSizeOfAHostAndAPort) {
+  const auto announce_feed = [&](size_t host_bytes) {
+    v1::AnnounceFeedRequest request;
+    request.set_cluster_id(cluster_.get_config().cluster_id);
+    request.set_address(std::string(host_bytes, 'h') + ":1");
+    v1::AnnounceFeedResponse response;
+    return v1::Replica::NewStub(cluster_.connect_to_node(0))
+        ->AnnounceFeed(make_context().get(), request, &response);
+  };
+  EXPECT_TRUE(announce_feed(253).ok());
+  EXPECT_THAT(announce_feed(1000).error_message(), HasSubstr("at most 260 bytes"));
 }
 
 TEST_F(AccessTest, RevocationEndsTheAccessOfOneCertificate) {

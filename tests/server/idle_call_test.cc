@@ -1,10 +1,10 @@
-// What a client can hold on a node with calls that need no role.
+// What a client can hold on a node with calls that any role may make.
 #include <google/protobuf/unknown_field_set.h>
 
 #include <deque>
 
 #include "grpc/health/v1/health.grpc.pb.h"
-#include "server/frontend/reflection_limit.h"
+#include "server/frontend/stream_guard.h"
 #include "server/test_client.h"
 
 namespace tideline {

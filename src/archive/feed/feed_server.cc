@@ -6,6 +6,7 @@
 #include "archive/archive_error.h"
 #include "base/throw_on_error.h"
 #include "server/frontend/feed_directory.h"
+#include "server/frontend/stream_guard.h"
 #include "server/runtime/node_runtime.h"
 
 namespace tideline::archive {
@@ -21,8 +22,11 @@ constexpr int kMaxRequestBytes = 64 << 10;
 
 FeedAccess::FeedAccess(const ClusterConfig& config, NodeId node)
     : node(node),
-      credentials(
-          get_value_or_throw(authorizer.make_credentials(config, find_node_tls_files(config, node)))) {}
+      credentials(get_value_or_throw(authorizer.make_credentials(
+          config, find_node_tls_files(config, node),
+          {config.nodes[node].data_directory, GrantMarker::Mode::kReadOnly},
+          // An archiver offers nodes nothing, so it need not track their removals.
+          nullptr))) {}
 
 absl::Status FeedAccess::reload_rules(const AccessRules& rules) {
   return authorizer.reload_policy(rules, [](const TlsFiles& /*files*/) { return absl::OkStatus(); });
@@ -47,6 +51,9 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
   // One more thread accepts calls.
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(FeedService::kMaxStreamCount + 1));
+  std::vector<std::unique_ptr<grpc::experimental::ServerInterceptorFactoryInterface>> interceptor_factories;
+  interceptor_factories.push_back(make_stream_guard_factory(access.authorizer));
+  builder.experimental().SetInterceptorCreators(std::move(interceptor_factories));
   server_ = builder.RegisterService(&service_).BuildAndStart();
   if (server_ == nullptr) throw_error("cannot serve the change feed on {}", listen_address);
   address_ = Address{endpoint.advertised.host, static_cast<uint16_t>(bound_port)}.to_string();

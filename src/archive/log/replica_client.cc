@@ -11,6 +11,7 @@
 #include "base/throw_on_error.h"
 #include "model/token.h"
 #include "rpc/channel_target.h"
+#include "server/access/access_reload.h"
 #include "tideline/client.h"
 #include "tideline/v1/replica.grpc.pb.h"
 
@@ -200,6 +201,7 @@ absl::Status ReplicaClient::announce_feed(NodeId node, const std::string& addres
   request.set_cluster_id(config_.cluster_id);
   request.set_address(address);
   request.set_is_local(is_local);
+  request.set_has_failed_access_reload(has_failed_access_reload());
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   v1::AnnounceFeedResponse response;

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "config/config_error.h"
 #include "config/files.h"
+#include "server/access/grant_marker.h"
 
 namespace tideline {
 namespace {
@@ -20,8 +21,9 @@ bool is_past_expiry(std::chrono::seconds expiry) {
 
 absl::StatusOr<std::shared_ptr<AccessPolicy>> AccessPolicy::load_policy(
     const AccessRules& rules, const std::optional<TlsFiles>& files,
-    const std::vector<std::string>& site_prefixes) {
+    const std::vector<std::string>& site_prefixes, bool requires_grants) {
   auto policy = std::make_shared<AccessPolicy>();
+  policy->requires_grants_ = requires_grants || !rules.grants.empty();
   std::optional<PrefixSet> required_prefixes;
   if (rules.requires_site_prefix) {
     required_prefixes.emplace(site_prefixes);
@@ -47,16 +49,25 @@ absl::StatusOr<std::shared_ptr<AccessPolicy>> AccessPolicy::load_policy(
 }
 
 absl::StatusOr<std::shared_ptr<const Permissions>> AccessPolicy::find_permissions(
-    const std::optional<CertificateIdentity>& identity, CertificateRole required_role) const {
+    const std::optional<CertificateIdentity>& identity, std::optional<CertificateRole> required_role) const {
   if (tls_context_ == nullptr) return default_permissions_;
-  if (!identity || (identity->role != required_role && identity->role != CertificateRole::kAdmin)) {
+  if (!identity && !required_role)
+    return absl::PermissionDeniedError("the caller's certificate has no name tideline://ROLE/NAME");
+  if (!identity ||
+      (required_role && identity->role != required_role && identity->role != CertificateRole::kAdmin)) {
     return absl::PermissionDeniedError(
         fmt::format("this call requires a certificate with the role {}, but the caller has the role {}",
-                    get_role_name(required_role), identity ? get_role_name(identity->role) : "none"));
+                    get_role_name(*required_role), identity ? get_role_name(identity->role) : "none"));
   }
-  if (permissions_by_name_.empty() || identity->role == CertificateRole::kNode) return default_permissions_;
+  if (!requires_grants_ || identity->role == CertificateRole::kNode) return default_permissions_;
   const auto entry = permissions_by_name_.find(identity->name);
   if (entry != permissions_by_name_.end()) return entry->second;
+  if (permissions_by_name_.empty()) {
+    return absl::PermissionDeniedError(fmt::format(
+        "the cluster file no longer has [[clients]], so {:?} has no grant; add one, or else allow every "
+        "certificate: delete the file {} in the node's data directory, and restart it",
+        identity->name, GrantMarker::kFileName));
+  }
   return absl::PermissionDeniedError(
       fmt::format("the cluster file has [[clients]], but none with the name {:?}", identity->name));
 }

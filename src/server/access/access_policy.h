@@ -17,14 +17,15 @@ namespace tideline {
 // Thread-safe.
 class AccessPolicy {
  public:
-  // Fails if `files` are unusable, or if `rules` need them and there are none.
+  // Fails if `files` are unusable, or if `rules` need them and there are none. With TLS and
+  // `requires_grants`, a name without a grant gets nothing even if `rules` have no grant at all.
   static absl::StatusOr<std::shared_ptr<AccessPolicy>> load_policy(
       const AccessRules& rules, const std::optional<TlsFiles>& files,
-      const std::vector<std::string>& site_prefixes);
+      const std::vector<std::string>& site_prefixes, bool requires_grants);
 
-  // Returns null if nothing restricts the caller.
+  // Returns null if nothing restricts the caller. Without `required_role`, every role is accepted.
   absl::StatusOr<std::shared_ptr<const Permissions>> find_permissions(
-      const std::optional<CertificateIdentity>& identity, CertificateRole required_role) const;
+      const std::optional<CertificateIdentity>& identity, std::optional<CertificateRole> required_role) const;
 
   // The others need TLS.
   const PemTexts& get_texts() const { return texts_; }
@@ -38,6 +39,7 @@ class AccessPolicy {
   absl::flat_hash_map<std::string, std::shared_ptr<const Permissions>> permissions_by_name_;
   // Those of every caller of a cluster without grants.
   std::shared_ptr<const Permissions> default_permissions_;
+  bool requires_grants_ = false;
   std::mutex mutex_;
   // By the PEM text of a verified chain. A verification costs as much as many calls.
   absl::flat_hash_map<std::string, std::chrono::seconds> expiries_;

@@ -13,4 +13,7 @@ namespace tideline {
 void reload_access_rules(const ClusterConfig& config,
                          absl::FunctionRef<absl::Status(const AccessRules&)> apply_rules);
 
+// Whether the last reload_access_rules of this process has failed. Thread-safe.
+bool has_failed_access_reload();
+
 }  // namespace tideline

@@ -11,14 +11,23 @@ namespace tideline {
 
 bool CallerAccess::has_expired() const { return is_past_expiry(expiry); }
 
+bool is_node_removed(const Topology& topology, const std::string& node_name) {
+  const NodeId node = topology.find_node(node_name);
+  return node != kNoNode && topology.nodes[node].is_removed();
+}
+
 absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> Authorizer::make_credentials(
-    const ClusterConfig& config, const std::optional<TlsFiles>& files) {
+    const ClusterConfig& config, const std::optional<TlsFiles>& files, GrantMarker grant_marker,
+    RemovalPredicate is_removed) {
   files_ = files;
+  grant_marker_ = std::move(grant_marker);
+  is_removed_ = std::move(is_removed);
   const Topology topology = config.make_topology();
   for (const Topology::Route& route : topology.routes) site_prefixes_.push_back(route.prefix);
-  const auto policy = AccessPolicy::load_policy(config.access, files_, site_prefixes_);
+  const auto policy =
+      AccessPolicy::load_policy(config.access, files_, site_prefixes_, grant_marker_.is_set());
   if (!policy.ok()) return policy.status();
-  set_policy(*policy);
+  set_policy(*policy, config.access);
   if (!files) return grpc::InsecureServerCredentials();
   return credentials_ = std::make_shared<ReloadableCredentials>((*policy)->get_texts());
 }
@@ -27,7 +36,7 @@ absl::Status Authorizer::reload_policy(const AccessRules& rules,
                                        absl::FunctionRef<absl::Status(const TlsFiles&)> reload_others) {
   std::optional<TlsFiles> files = files_;
   if (files) files->revoked_serials = rules.revoked_serials;
-  const auto policy = AccessPolicy::load_policy(rules, files, site_prefixes_);
+  const auto policy = AccessPolicy::load_policy(rules, files, site_prefixes_, grant_marker_.is_set());
   if (!policy.ok()) return policy.status();
   if (files) {
     if (const absl::Status status = (*policy)->verify_own_chain(); !status.ok()) {
@@ -37,17 +46,18 @@ absl::Status Authorizer::reload_policy(const AccessRules& rules,
     if (absl::Status status = reload_others(*files); !status.ok()) return status;
     credentials_->replace_texts((*policy)->get_texts());
   }
-  set_policy(*policy);
+  set_policy(*policy, rules);
   return absl::OkStatus();
 }
 
-void Authorizer::set_policy(std::shared_ptr<AccessPolicy> policy) {
+void Authorizer::set_policy(std::shared_ptr<AccessPolicy> policy, const AccessRules& rules) {
+  if (!rules.grants.empty()) grant_marker_.set_marker();
   const std::lock_guard lock(mutex_);
   policy_ = std::move(policy);
   ++policy_version_;
 }
 
-CallerAccess Authorizer::check_caller(const grpc::ServerContext& context, CertificateRole role) {
+CallerAccess Authorizer::check_caller(const grpc::ServerContextBase& context, RequiredRole role) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<AccessPolicy> policy = policy_;
   CallerAccess access{.policy_version = policy_version_};
@@ -61,7 +71,16 @@ CallerAccess Authorizer::check_caller(const grpc::ServerContext& context, Certif
     if (!expiry.ok()) return access;
     access.expiry = *expiry;
   }
-  const auto permissions = policy->find_permissions(identity, role);
+  auto permissions = policy->find_permissions(identity, role);
+  if (permissions.ok() && identity && identity->role == CertificateRole::kNode) {
+    access.policy_version = 0;
+    if (!is_removed_) {
+      permissions = absl::PermissionDeniedError("this server has no call for the role node");
+    } else if (is_removed_(identity->name)) {
+      permissions = absl::PermissionDeniedError(fmt::format(
+          "node {} was removed from the cluster; add the machine under a new name", identity->name));
+    }
+  }
   deny_unless_ok(permissions.status(), context, access);
   access.permissions = permissions.value_or(nullptr);
   return access;
@@ -81,14 +100,14 @@ CallerAccess Authorizer::check_writer(const grpc::ServerContext& context, Certif
   return access;
 }
 
-void Authorizer::deny_unless_ok(const absl::Status& status, const grpc::ServerContext& context,
+void Authorizer::deny_unless_ok(const absl::Status& status, const grpc::ServerContextBase& context,
                                 CallerAccess& access) {
   if (status.ok()) return;
   access.status = {static_cast<grpc::StatusCode>(status.code()), std::string(status.message())};
   record_denial(access.caller, context, access.status.error_message());
 }
 
-void Authorizer::record_denial(const std::string& caller, const grpc::ServerContext& context,
+void Authorizer::record_denial(const std::string& caller, const grpc::ServerContextBase& context,
                                const std::string& cause) {
   const std::optional<uint64_t> suppressed_count = denial_filter_.admit_event(caller, read_monotonic_clock());
   if (!suppressed_count) return;

@@ -6,9 +6,11 @@
 #include <grpcpp/server_context.h>
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "server/access/audit_log.h"
+#include "server/access/grant_marker.h"
 #include "server/access/permissions.h"
 
 namespace tideline {
@@ -16,6 +18,10 @@ namespace tideline {
 class AccessPolicy;
 class ReloadableCredentials;
 struct ClusterConfig;
+struct Topology;
+
+using RequiredRole = std::optional<CertificateRole>;
+constexpr RequiredRole kAnyRole = std::nullopt;
 
 struct CallerAccess {
   grpc::Status status;
@@ -25,29 +31,34 @@ struct CallerAccess {
   std::shared_ptr<const Permissions> permissions;
   // As by format_identity, or empty without TLS.
   std::string caller;
-  // The number of loads before the check.
+  // The number of loads before the check. It is 0 for a node, whose removal needs no load.
   uint64_t policy_version = 0;
 
   bool has_expired() const;
   bool may_read(std::string_view prefix) const { return !permissions || permissions->may_read(prefix); }
 };
 
+bool is_node_removed(const Topology& topology, const std::string& node_name);
+
 // All methods but make_credentials are thread-safe.
 class Authorizer {
  public:
+  using RemovalPredicate = std::function<bool(const std::string& node_name)>;
+
   // Returns the credentials of a server whose callers this object checks. Without `files`, callers have no
-  // identities, and every call is permitted.
+  // identities, and every call is permitted. If `is_removed` is null, all nodes are refused.
   absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
-      const ClusterConfig& config, const std::optional<TlsFiles>& files);
+      const ClusterConfig& config, const std::optional<TlsFiles>& files, GrantMarker grant_marker,
+      RemovalPredicate is_removed);
   // Reads the certificates again, and applies them and `rules` to all further checks. If they are invalid or
   // `reload_others` fails, nothing changes.
   absl::Status reload_policy(const AccessRules& rules,
                              absl::FunctionRef<absl::Status(const TlsFiles&)> reload_others);
 
   // Fails with PERMISSION_DENIED unless the caller's certificate has `role` or the role admin, and its name
-  // has a grant if any name has. Fails with UNAUTHENTICATED if its chain has expired or is no longer trusted,
-  // which the handshake checks only once.
-  CallerAccess check_caller(const grpc::ServerContext& context, CertificateRole role);
+  // has a grant if any name has had one, or is that of a node that has not been removed. Fails with
+  // UNAUTHENTICATED if its chain has expired or is no longer trusted, which the handshake checks only once.
+  CallerAccess check_caller(const grpc::ServerContextBase& context, RequiredRole role);
   // These also fail unless the caller may read, or write, all partitions with `prefix`.
   CallerAccess check_reader(const grpc::ServerContext& context, CertificateRole role,
                             std::string_view prefix);
@@ -59,14 +70,18 @@ class Authorizer {
   }
 
   // Logs at most one denial of `caller` per minute.
-  void record_denial(const std::string& caller, const grpc::ServerContext& context, const std::string& cause);
+  void record_denial(const std::string& caller, const grpc::ServerContextBase& context,
+                     const std::string& cause);
 
  private:
-  void set_policy(std::shared_ptr<AccessPolicy> policy);
-  void deny_unless_ok(const absl::Status& status, const grpc::ServerContext& context, CallerAccess& access);
+  void set_policy(std::shared_ptr<AccessPolicy> policy, const AccessRules& rules);
+  void deny_unless_ok(const absl::Status& status, const grpc::ServerContextBase& context,
+                      CallerAccess& access);
 
   std::optional<TlsFiles> files_;
   std::vector<std::string> site_prefixes_;
+  GrantMarker grant_marker_;
+  RemovalPredicate is_removed_;
   std::shared_ptr<ReloadableCredentials> credentials_;
   // Guards `policy_`, and changes of `policy_version_`.
   std::mutex mutex_;

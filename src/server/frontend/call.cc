@@ -83,18 +83,20 @@ grpc::Status Call::register_stream() {
           fmt::format("the node has its limit of {} open streams", limit)};
 }
 
+const grpc::Status& Call::check_access(RequiredRole role) {
+  required_role_ = role;
+  access_ = environment_.services.authorizer.check_caller(context_, role);
+  return access_.status;
+}
+
 grpc::Status Call::check_transaction_access() {
-  const NodeRuntime& runtime = environment_.runtime;
-  access_ = environment_.services.authorizer.check_caller(context_, CertificateRole::kClient);
-  grpc::Status status = access_.status;
-  return status.ok() ? check_serving(runtime) : status;
+  grpc::Status status = check_access(CertificateRole::kClient);
+  return status.ok() ? check_serving(environment_.runtime) : status;
 }
 
 const grpc::Status& Call::refresh_access() {
-  Authorizer& authorizer = environment_.services.authorizer;
-  if (access_.status.ok() && !authorizer.is_current(access_))
-    access_ = authorizer.check_caller(context_, CertificateRole::kClient);
-  return access_.status;
+  const bool is_outdated = access_.status.ok() && !environment_.services.authorizer.is_current(access_);
+  return is_outdated ? check_access(required_role_) : access_.status;
 }
 
 absl::Status Call::check_permissions(const Transaction& transaction) {

@@ -76,10 +76,12 @@ class Call {
   void set_buffered_bytes(size_t byte_count);
   // Counts this call as a stream until it is deleted. Fails beyond ServerLimits::max_stream_count.
   grpc::Status register_stream();
+  // See Authorizer::check_caller.
+  const grpc::Status& check_access(RequiredRole role);
   // Fails unless the caller has the role client and the node is serving.
   grpc::Status check_transaction_access();
   // Repeats the check of the caller if its certificate has expired or the rules have changed, and returns
-  // the latest result. It requires check_transaction_access.
+  // the latest result. It requires an earlier check.
   const grpc::Status& refresh_access();
   // These implement the methods of AnswerSink.
   absl::Status check_permissions(const Transaction& transaction);
@@ -93,6 +95,7 @@ class Call {
   void enforce_write_timeout();
 
   std::array<CallTag, static_cast<size_t>(CallEvent::kLast) + 1> tags_;
+  RequiredRole required_role_;
   CallerAccess access_;
   size_t reference_count_ = 0;
   size_t buffered_bytes_ = 0;

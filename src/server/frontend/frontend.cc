@@ -7,9 +7,9 @@
 #include <mutex>
 
 #include "server/frontend/feed_directory.h"
-#include "server/frontend/reflection_limit.h"
 #include "server/frontend/replica_service.h"
 #include "server/frontend/retention_service.h"
+#include "server/frontend/stream_guard.h"
 #include "server/monitoring/diagnostics_service.h"
 #include "server/runtime/memory_plan.h"
 #include "server/topology/topology_service.h"
@@ -70,7 +70,9 @@ absl::Status Frontend::start_serving() {
   static std::once_flag reflection_flag;
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
   const auto credentials = services_.authorizer.make_credentials(
-      runtime_.get_config(), find_node_tls_files(runtime_.get_config(), runtime_.get_options().node));
+      runtime_.get_config(), find_node_tls_files(runtime_.get_config(), runtime_.get_options().node),
+      {runtime_.get_node_config().data_directory, GrantMarker::Mode::kReadWrite},
+      [this](const std::string& name) { return is_node_removed(*runtime_.get_current_topology(), name); });
   if (!credentials.ok()) return credentials.status();
   const absl::StatusOr<size_t> connection_limit = compute_connection_limit(sysconf(_SC_OPEN_MAX));
   if (!connection_limit.ok()) return connection_limit.status();
@@ -79,13 +81,14 @@ absl::Status Frontend::start_serving() {
   grpc::ServerBuilder builder;
   configure_transport(builder, runtime_.get_node_config().resources.memory_budget_bytes);
   std::vector<std::unique_ptr<grpc::experimental::ServerInterceptorFactoryInterface>> interceptor_factories;
-  interceptor_factories.push_back(make_reflection_limiter_factory());
+  interceptor_factories.push_back(make_stream_guard_factory(services_.authorizer));
   interceptor_factories.push_back(make_audit_interceptor_factory());
   builder.experimental().SetInterceptorCreators(std::move(interceptor_factories));
   auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
-  feed_directory_ = std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer);
+  feed_directory_ = std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer,
+                                                    monitor_.get_feed_servers());
   replica_service_ = make_replica_service(runtime_, services_.authorizer, *feed_directory_);
   builder.RegisterService(replica_service_.get()).RegisterService(feed_directory_.get());
   topology_service_ = make_topology_service(monitor_, services_.authorizer);

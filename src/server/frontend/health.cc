@@ -55,11 +55,14 @@ class HealthWatchCall final : public Call {
     accept_health_watches(environment_);
     subject_ = parse_subject(RequestMessage(request_buffer_).get_view());
     is_writing_ = false;
-    if (const grpc::Status status = register_stream(); !status.ok()) finish_call(status);
+    grpc::Status status = check_access(kAnyRole);
+    if (status.ok()) status = register_stream();
+    if (!status.ok()) finish_call(status);
   }
 
   void start_operations() override {
     if (is_writing_ || is_closed_) return;
+    if (const grpc::Status& status = refresh_access(); !status.ok()) return finish_call(status);
     const HealthResponse response = make_response(*environment_.services.monitor, subject_);
     if (response.status() != last_status_) {
       last_status_ = response.status();

@@ -63,14 +63,13 @@ class UnaryCall final : public Call, private AnswerSink {
   }
 
   grpc::Status send_description() {
-    const NodeRuntime& runtime = environment_.runtime;
-    grpc::Status status =
-        environment_.services.authorizer.check_caller(context_, CertificateRole::kClient).status;
-    if (status.ok()) send_response(describe_cluster(runtime));
+    grpc::Status status = check_access(CertificateRole::kClient);
+    if (status.ok()) send_response(describe_cluster(environment_.runtime));
     return status;
   }
 
   grpc::Status check_health(std::string_view request) {
+    if (grpc::Status status = check_access(kAnyRole); !status.ok()) return status;
     const HealthResponse response = get_health(*environment_.services.monitor, request);
     if (response.status() == HealthResponse::SERVICE_UNKNOWN) {
       return {grpc::StatusCode::NOT_FOUND, "the node has no service with the requested name"};
@@ -97,6 +96,7 @@ class UnaryCall final : public Call, private AnswerSink {
   absl::Status authorize_transaction(const Transaction& transaction) override {
     return check_permissions(transaction);
   }
+  void refresh_authorization() override { refresh_access(); }
   bool may_see_stored_results() const override { return may_read_all_partitions(); }
   bool is_abandoned() const override { return is_cancelled(); }
   SendWindow& get_window() override { return environment_.unary_window; }

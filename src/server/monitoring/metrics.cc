@@ -8,6 +8,7 @@
 #include <functional>
 #include <limits>
 
+#include "server/access/access_reload.h"
 #include "server/logging.h"
 #include "server/monitoring/node_status.h"
 
@@ -225,6 +226,11 @@ void add_health_metrics(const NodeMonitor& monitor, MetricList& list) {
                  disk.get_reserve_bytes());
   list.add_value("is_disk_space_low", "1 while the node's shards refuse writes for lack of space",
                  disk.get_space() != DiskSpace::kSufficient);
+  list.add_value(
+      "failed_access_reloads",
+      "The number of processes, among this node and the archivers, whose last access reload has failed",
+      monitor.get_feed_servers().list_addresses_with_failed_reload(read_monotonic_clock()).size() +
+          (has_failed_access_reload() ? 1 : 0));
   if (const auto expiry = monitor.get_certificate_expiry()) {
     list.add_value("certificate_expiry_timestamp_seconds",
                    "Unix time at which the node's certificate or its authority's expires", expiry->count());

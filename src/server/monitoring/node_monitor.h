@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "server/monitoring/disk_space_monitor.h"
+#include "server/monitoring/feed_servers.h"
 #include "server/monitoring/frontend_statistics.h"
 #include "server/monitoring/load_sampler.h"
 #include "server/runtime/node_runtime.h"
@@ -35,6 +36,8 @@ class NodeMonitor {
   ConnectionStatistics& get_connections() { return connections_; }
   const ConnectionStatistics& get_connections() const { return connections_; }
   LoadRecorder& get_load_recorder() { return load_recorder_; }
+  FeedServers& get_feed_servers() { return feed_servers_; }
+  const FeedServers& get_feed_servers() const { return feed_servers_; }
   // Requires start_monitoring.
   const DiskSpaceMonitor& get_disk_monitor() const { return *disk_monitor_; }
   v1::NodeStatus::Outage get_outage() const { return outage_; }
@@ -62,6 +65,7 @@ class NodeMonitor {
   std::vector<FrontendStatistics> frontends_;
   ConnectionStatistics connections_;
   LoadRecorder load_recorder_;
+  FeedServers feed_servers_;
   std::atomic<std::chrono::seconds> certificate_expiry_ = kNoExpiry;
   std::atomic<v1::NodeStatus::Outage> outage_ = v1::NodeStatus::NO_OUTAGE;
   std::atomic<bool> has_caught_up_ = false;

@@ -9,6 +9,7 @@
 
 #include "config/stored_config.h"
 #include "rpc/api_version.h"
+#include "server/access/access_reload.h"
 
 namespace tideline {
 namespace {
@@ -190,6 +191,10 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, D
   status.set_uptime_us(runtime.get_uptime().count());
   status.set_worker_count(static_cast<uint32_t>(runtime.get_worker_count()));
   status.set_outage(monitor.get_outage());
+  status.set_has_failed_access_reload(has_failed_access_reload());
+  for (std::string& address :
+       monitor.get_feed_servers().list_addresses_with_failed_reload(read_monotonic_clock()))
+    status.add_archivers_with_failed_access_reload(std::move(address));
   if (const auto expiry = monitor.get_certificate_expiry()) {
     status.set_certificate_remaining_seconds(
         (*expiry - std::chrono::floor<std::chrono::seconds>(read_wall_clock())).count());

@@ -1,0 +1,200 @@
+"""What a caller can still do after it has lost its access, and how a failed reload shows."""
+
+import itertools
+import re
+import threading
+import tomllib
+import urllib.request
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import grpc
+import pytest
+from archive_support import wait_until
+from grpc import StatusCode
+from secure_cluster import (
+    CALL_TIMEOUT,
+    FULL_GRANT,
+    LIST_SERVICES_REQUEST,
+    REFLECTION_METHOD,
+    get_first_status,
+    run_secure_cluster,
+    start_call,
+)
+
+from tideline.v1 import feed_pb2
+from tideline.v1 import tideline_pb2 as proto
+
+GRANTS = {"admin": FULL_GRANT, "client": FULL_GRANT}
+FEED_METHOD = "/tideline.v1.Feed/ReadFeed"
+MAX_REFLECTION_CALL_COUNT = 16
+# More than half of the streams that an archiver serves.
+STALLED_STREAM_COUNT = 160
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    with run_secure_cluster(directory, "--archive", directory / "archive") as cluster:
+        yield cluster
+
+
+def generate_adds(name, stop_event):
+    for tag in itertools.count(1):
+        if stop_event.wait(0.002):
+            return
+        batch = proto.ExecuteBatch()
+        send = batch.transactions.add(request_id=f"{name}-{tag}".encode(), tag=tag, resend_timeout_ms=120_000)
+        send.operations.add(kind=proto.Operation.ADD, amount=1, partition=b"frankfurt/a", item=b"count")
+        yield batch.SerializeToString()
+
+
+def collect_outcomes_after_rollback(call, commit_event, reload_event):
+    """Return the final outcomes of the sends whose provisional commit is rolled back after `reload_event`."""
+    answers = defaultdict(list)
+    try:
+        for batch in map(proto.AnswerBatch.FromString, call):
+            for answer in batch.answers:
+                answers[answer.tag].append((answer.outcome, answer.provisional, reload_event.is_set()))
+                if answer.outcome == proto.COMMITTED:
+                    commit_event.set()
+    except grpc.RpcError as error:
+        assert "revoked" in error.details()
+    rollback = [(proto.COMMITTED, True, False), (proto.ABORTED, True, True)]
+    return {send[-1][0] for send in answers.values() if send[:2] == rollback}
+
+
+def test_node_repeats_no_send_of_a_caller_that_has_lost_its_permission(tmp_path):
+    names = ("revoked", "restricted")
+    stop_event, reload_event = threading.Event(), threading.Event()
+    with ThreadPoolExecutor() as executor, run_secure_cluster(tmp_path) as cluster, ExitStack() as stack:
+        stack.callback(stop_event.set)
+        cluster.create_certificates(*names)
+        futures = []
+        for name in names:
+            channel = stack.enter_context(cluster.open_channel(cluster.endpoints[2], f"client-{name}"))
+            adds = generate_adds(name, stop_event)
+            call = start_call(channel, "/tideline.v1.Tideline/ExecuteStream", adds, wait_for_ready=True)
+            commit_event = threading.Event()
+            futures.append(executor.submit(collect_outcomes_after_rollback, call, commit_event, reload_event))
+            assert commit_event.wait(CALL_TIMEOUT)
+        cluster.run_command("cluster", "fault", "isolate", "frankfurt")
+        stop_event.set()
+        # This commits once another site leads the shard, which rolls back the isolated leader's last sends.
+        cluster.run_command("add", "frankfurt/a", "count", "0", "--timeout=120")
+        cluster.reload_rules(GRANTS | {"revoked": FULL_GRANT, "restricted": ([""], [])}, ["client-revoked"])
+        reload_event.set()
+        cluster.run_command("cluster", "fault", "heal")
+        assert [future.result() for future in futures] == [{proto.ABORTED}, {proto.ABORTED}]
+
+
+def start_reflection(channel, end_event):
+    def generate_requests():
+        yield LIST_SERVICES_REQUEST
+        end_event.wait()
+
+    return start_call(channel, REFLECTION_METHOD, generate_requests(), wait_for_ready=True)
+
+
+def test_revocation_ends_health_watches_and_idle_reflection_calls(cluster):
+    cluster.create_certificates("idle")
+    cluster.reload_rules(GRANTS | {"idle": FULL_GRANT})
+    end_event = threading.Event()
+    with ExitStack() as stack:
+        stack.callback(end_event.set)
+        node, archiver = (
+            stack.enter_context(cluster.open_channel(address, "client-idle"))
+            for address in (cluster.endpoints[0], cluster.find_feed_address())
+        )
+        calls = [start_call(node, "/grpc.health.v1.Health/Watch", [b""], wait_for_ready=True)]
+        calls += [start_reflection(channel, end_event) for channel in (node, archiver)]
+        assert list(map(get_first_status, calls)) == [StatusCode.OK] * 3
+        cluster.reload_rules(GRANTS | {"idle": FULL_GRANT}, ["client-idle"])
+        statuses = [call.code() for call in calls]
+        assert statuses == [StatusCode.UNAUTHENTICATED, StatusCode.CANCELLED, StatusCode.CANCELLED]
+
+
+def test_archiver_limits_reflection_calls(cluster):
+    cluster.reload_rules(GRANTS)
+    end_event = threading.Event()
+    with ExitStack() as stack:
+        stack.callback(end_event.set)
+        channel = stack.enter_context(cluster.open_channel(cluster.find_feed_address(), "client-client"))
+        calls, statuses = [], []
+        for _ in range(2 * MAX_REFLECTION_CALL_COUNT):
+            calls.append(start_reflection(channel, end_event))
+            statuses.append(get_first_status(calls[-1]))
+        assert 0 < statuses.count(StatusCode.OK) <= MAX_REFLECTION_CALL_COUNT
+
+
+def open_feed_streams(channel, count):
+    """Start `count` streams, and return those that have had a first batch."""
+    read_feed = channel.unary_stream(FEED_METHOD, feed_pb2.FeedRequest.SerializeToString)
+    # A stream with a cursor starts far faster.
+    first_call = read_feed(feed_pb2.FeedRequest(), wait_for_ready=True)
+    try:
+        cursor = feed_pb2.FeedBatch.FromString(next(first_call)).cursor
+    except grpc.RpcError:
+        return []
+    first_call.cancel()
+    calls = [read_feed(feed_pb2.FeedRequest(cursor=cursor)) for _ in range(count)]
+    return [call for call in calls if get_first_status(call) == StatusCode.OK]
+
+
+def test_revocation_ends_feed_streams_whose_consumer_does_not_read(cluster, tmp_path):
+    cluster.create_certificates("stalled")
+    cluster.reload_rules(GRANTS | {"stalled": FULL_GRANT})
+    address = cluster.find_feed_address()
+    # Without the probe, the flow-control window stays below the size of the row.
+    with cluster.open_channel(address, "client-stalled", [("grpc.http2.bdp_probe", 0)]) as stalled_channel:
+        stalled_calls = []
+
+        def open_stalled_streams():
+            missing_count = STALLED_STREAM_COUNT - len(stalled_calls)
+            stalled_calls.extend(open_feed_streams(stalled_channel, missing_count))
+            return len(stalled_calls) == STALLED_STREAM_COUNT
+
+        wait_until(open_stalled_streams)
+        rows = tmp_path / "rows.csv"
+        rows.write_text(f"partition,item,bytes\na,large,{'x' * 2**18}\n")
+        cluster.run_command("import", rows)
+        # Once this consumer has the row, the archiver is writing it to the others.
+        cluster.run_command("feed", "--from=oldest", "--until=now", "--timeout=120")
+        cluster.reload_rules(GRANTS, ["client-stalled"])
+
+        def can_open_as_many_streams():
+            with cluster.open_channel(address, "client-client") as channel:
+                return len(open_feed_streams(channel, STALLED_STREAM_COUNT)) == STALLED_STREAM_COUNT
+
+        wait_until(can_open_as_many_streams)
+
+
+def fetch_failed_reload_count(cluster):
+    address = tomllib.loads(cluster.config_text)["nodes"][0]["metrics_address"]
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/metrics", timeout=CALL_TIMEOUT) as response:
+        return float(re.findall(r"\ntideline_failed_access_reloads (\S+)", response.read().decode())[0])
+
+
+@pytest.mark.parametrize("process_name", ["virginia-1", "archiver-virginia"])
+def test_failed_reload_shows_in_the_log_the_metrics_and_the_status(cluster, process_name):
+    cluster.reload_rules(GRANTS)
+    valid_text = cluster.config_file.read_text()
+    cluster.config_file.write_text(valid_text + "[[clients]")
+    cluster.reload_process(process_name, "access reload failed")
+    cluster.config_file.write_text(valid_text)
+    log_lines = cluster.read_log(process_name).splitlines()
+    assert all(" level=error " in line for line in log_lines if "access reload failed" in line)
+    wait_until(lambda: fetch_failed_reload_count(cluster) == 1)
+    cluster.reload_process(process_name)
+    cluster.run_command("status", "--wait=2m")
+    assert fetch_failed_reload_count(cluster) == 0
+
+
+def test_archiver_admits_nobody_after_the_last_grant_is_deleted(cluster):
+    cluster.reload_rules(GRANTS)
+    cluster.reload_rules({})
+    with cluster.open_channel(cluster.find_feed_address(), "client-client") as channel:
+        call = start_call(channel, FEED_METHOD, [b""], wait_for_ready=True)
+        assert get_first_status(call) == StatusCode.PERMISSION_DENIED
