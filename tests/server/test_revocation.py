@@ -189,7 +189,7 @@ def test_failed_reload_shows_in_the_log_the_metrics_and_the_status(cluster, proc
     wait_until(lambda: fetch_failed_reload_count(cluster) == 1)
     cluster.reload_process(process_name)
     cluster.run_command("status", "--wait=2m")
-    assert fetch_failed_reload_count(cluster) == 0
+    wait_until(lambda: fetch_failed_reload_count(cluster) == 0)
 
 
 def test_archiver_admits_nobody_after_the_last_grant_is_deleted(cluster):
