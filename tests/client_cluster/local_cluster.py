@@ -3,7 +3,9 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -25,6 +27,22 @@ class LocalCluster:
         process = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         assert process.returncode == expected_status, process.stdout
         return process.stdout
+
+    def set_grant(self, read_prefixes: list[str], write_prefixes: list[str]) -> None:
+        """Limit the certificate "client" to these prefixes, and wait until every node has reloaded."""
+        path = self.directory / "cluster.toml"
+        text = path.read_text().partition("\n[[clients]]")[0]
+        for name, read, write in (("admin", [""], [""]), ("client", read_prefixes, write_prefixes)):
+            text += f'\n[[clients]]\nname = "{name}"\nread = {read}\nwrite = {write}\n'
+        path.write_text(text)
+        deadline = time.monotonic() + 120
+        for pid_path in self.directory.rglob("*-1.pid"):
+            [log_path] = self.directory.rglob(pid_path.stem + ".log")
+            reload_count = log_path.read_text().count("access reloaded")
+            os.kill(int(pid_path.read_text().split()[0]), signal.SIGHUP)
+            while log_path.read_text().count("access reloaded") == reload_count:
+                assert time.monotonic() < deadline, f"{pid_path.stem} has not reloaded"
+                time.sleep(0.01)
 
 
 @contextmanager

@@ -58,6 +58,17 @@ TEST(PermissionsTest, IdPartitionOfAWriteNeedsAWriteGrant) {
   EXPECT_EQ(find_denial(permissions, transaction), "");
 }
 
+TEST(PermissionsTest, OnlyTheProbeOfALibraryNeedsNoGrantAndNoSitePrefix) {
+  const Permissions permissions({"shop", {"tokyo/"}, {"tokyo/"}}, PrefixSet({"tokyo/"}));
+  using enum OperationKind;
+  for (const std::string_view partition : {"probe-123", "probe-12-3"})
+    EXPECT_EQ(find_denial(permissions, {.operations = {{kLookUp, partition, "probe"}}}), "");
+  EXPECT_NE(find_denial(permissions, {.operations = {{kGet, "probe-1", "probe"}}}), "");
+  EXPECT_NE(find_denial(permissions, {.operations = {{kLookUp, "probe-1", "order-1"}}}), "");
+  EXPECT_NE(find_denial(permissions, {.operations = {{kLookUp, "probe-ann", "probe"}}}), "");
+  EXPECT_NE(find_denial(permissions, {.operations = {{kLookUp, "probe-1", "probe"}, {kGet, "ann"}}}), "");
+}
+
 TEST(PermissionsTest, PageNeedsAGrantForItsWholePrefix) {
   const Permissions permissions({"shop", {"tokyo/"}, {""}}, PrefixSet({"virginia/"}));
   const auto find_page_denial = [&](std::string_view prefix) {

@@ -23,6 +23,17 @@ bool observes_value(const Operation& operation) {
          operation.kind == OperationKind::kAppend;
 }
 
+// The libraries fail over only to a node that confirms these look-ups, whose partitions they choose at
+// random.
+bool is_probe(const Transaction& transaction) {
+  if (transaction.operations.size() != 1) return false;
+  const Operation& operation = transaction.operations[0];
+  constexpr std::string_view kPrefix = "probe-";
+  return operation.kind == OperationKind::kLookUp && operation.item == "probe" &&
+         operation.partition.starts_with(kPrefix) &&
+         operation.partition.find_first_not_of("0123456789-", kPrefix.size()) == std::string_view::npos;
+}
+
 absl::Status add_context(const absl::Status& status, std::string_view context) {
   return absl::PermissionDeniedError(fmt::format("{}: {}", context, std::string(status.message())));
 }
@@ -70,6 +81,7 @@ absl::Status Permissions::check_site_prefix(std::string_view partition) const {
 
 absl::Status Permissions::check_transaction(const Transaction& transaction) const {
   if (transaction.read_options.has_page()) return check_read(transaction.read_options.page.partition_prefix);
+  if (is_probe(transaction)) return absl::OkStatus();
   bool has_write = false;
   for (size_t index = 0; index < transaction.operations.size(); ++index) {
     const Operation& operation = transaction.operations[index];
