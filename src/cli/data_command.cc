@@ -94,7 +94,7 @@ void exit_with_failure(Result result) {
   if (result.outcome == Outcome::kAborted) exit_with_message(ExitStatus::kAborted, result.to_string());
   if (result.outcome == Outcome::kUnknown) exit_with_message(ExitStatus::kUnknown, result.to_string());
   // The library has no outcome for a denial.
-  if (result.outcome == Outcome::kInvalid && result.message.starts_with(client::kDenialMessagePrefix))
+  if (result.outcome == Outcome::kInvalid && client::is_denial(result))
     throw std::runtime_error("denied: " + result.message.substr(client::kDenialMessagePrefix.size()));
   throw std::runtime_error(result.to_string());
 }
@@ -125,14 +125,22 @@ Result execute_write(const DataArguments& arguments, const client::Transaction& 
   options.request_time = arguments.request_time;
   options.token = arguments.token;
   Result result = make_client(arguments).execute(transaction, options);
+  // The library assumes that another process may have sent the id, which is false for a generated one.
+  const uint32_t unaborted_count = result.counts.send_count - result.counts.abort_count;
   if (result.outcome == Outcome::kUnknown) {
-    if (is_generated && result.message.starts_with(client::kDenialMessagePrefix)) {
+    // The denied send had no effect, but an earlier one without an answer may have committed.
+    if (is_generated && client::is_denial(result) && unaborted_count <= 1) {
       result.outcome = Outcome::kInvalid;
-    } else if (is_generated && result.counts.abort_count == result.counts.send_count) {
+    } else if (is_generated && unaborted_count == 0) {
       result.outcome = Outcome::kAborted;
     } else {
       result.message += "; " + hint;
     }
+  }
+  if (result.outcome == Outcome::kExpired && unaborted_count > 1) {
+    exit_with_message(ExitStatus::kUnknown,
+                      fmt::format("unknown: a send of the request id {} got no outcome, and its resend is {}",
+                                  quote_argument(request_id), result.to_string()));
   }
   if (result.outcome != Outcome::kRejected) require_success(result);
   return result;

@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <deque>
+
 #include "cli/commands.h"
 #include "cli/data_command.h"
 #include "cli/shell_quoting.h"
@@ -18,7 +20,6 @@ using client::RejectReason;
 using client::Result;
 
 constexpr std::string_view kBalanceItem = "balance";
-constexpr uint32_t kScanPageRows = 1000;
 
 std::string escape_bytes(const std::string& bytes) { return absl::CHexEscape(bytes); }
 
@@ -106,61 +107,62 @@ void run_get(const DataArguments& arguments) {
   fmt::print("{}\n", is_verbatim ? value.bytes : format_value(value));
 }
 
-void print_rows(const std::vector<client::Row>& rows) {
+void print_row(const client::Row& row) {
   // An item on a terminal may be pasted into the next command.
-  const bool is_terminal = isatty(STDOUT_FILENO) != 0;
-  for (const client::Row& row : rows) {
-    fmt::print("{}\t{}\n", is_terminal ? quote_argument(row.item) : escape_bytes(row.item),
-               format_value(row.value));
-  }
+  static const bool is_terminal = isatty(STDOUT_FILENO) != 0;
+  fmt::print("{}\t{}\n", is_terminal ? quote_argument(row.item) : escape_bytes(row.item),
+             format_value(row.value));
 }
 
-void scan_in_pages(const DataArguments& arguments) {
-  Client client = make_client(arguments);
-  std::string start = arguments.item;
-  std::string end = client::get_prefix_end(arguments.item);
-  uint32_t page_rows = kScanPageRows;
-  for (int64_t remaining_rows = arguments.row_limit; remaining_rows > 0;) {
-    page_rows = static_cast<uint32_t>(std::min<int64_t>(page_rows, remaining_rows));
-    const Result result = client.execute(
-        client::Transaction().scan(arguments.partition, {start, end, page_rows, arguments.is_reverse}),
-        get_read_options(arguments));
-    if (result.reject_reason == RejectReason::kResultTooLarge && page_rows > 1) {
-      page_rows = (page_rows + 3) / 4;
-      continue;
+// Only a pinned snapshot outlasts one request. Its pass cannot seek, so it visits other partitions too.
+void scan_snapshot(Client& client, const DataArguments& arguments) {
+  struct EndOfScan {};
+  int64_t row_count = 0;
+  std::deque<client::Row> last_rows;
+  const auto visit_row = [&](const client::RowView& view) {
+    if (view.partition != arguments.partition || !view.item.starts_with(arguments.item)) {
+      if (row_count > 0) throw EndOfScan();
+      return;
     }
-    require_success(result);
-    const std::vector<client::Row>& rows = result.get_rows(0);
-    print_rows(rows);
-    if (rows.size() < page_rows || (arguments.is_reverse && rows.back().item.empty())) return;
+    client::Row row{std::string(view.item), view.kind == client::Value::Kind::kInteger
+                                                ? client::Value::make_integer(view.integer)
+                                                : client::Value::make_bytes(view.bytes)};
+    ++row_count;
     if (arguments.is_reverse) {
-      end = rows.back().item;
+      last_rows.push_front(std::move(row));
+      if (row_count > arguments.row_limit) last_rows.pop_back();
     } else {
-      start = rows.back().item + '\0';
+      print_row(row);
+      if (row_count == arguments.row_limit) throw EndOfScan();
     }
-    remaining_rows -= page_rows;
-    page_rows = std::min(2 * page_rows, kScanPageRows);
+  };
+  try {
+    client.pin_snapshot().visit_rows({.partition_prefix = arguments.partition}, visit_row);
+  } catch (const client::SnapshotError& error) {
+    exit_with_failure(error.get_result());
+  } catch (const EndOfScan&) {  // NOLINT(bugprone-empty-catch): a pass has no other early exit.
   }
+  std::ranges::for_each(last_rows, print_row);
 }
 
 void run_scan(const DataArguments& arguments) {
-  if (arguments.is_paged) return scan_in_pages(arguments);
   const std::string end = client::get_prefix_end(arguments.item);
   const uint32_t limit =
       std::cmp_greater(arguments.row_limit, kMaxScanLimit) ? 0 : static_cast<uint32_t>(arguments.row_limit);
-  const Result result = make_client(arguments).execute(
+  Client client = make_client(arguments);
+  const Result result = client.execute(
       client::Transaction().scan(arguments.partition, {arguments.item, end, limit, arguments.is_reverse}),
       get_read_options(arguments));
   if (result.reject_reason == RejectReason::kResultTooLarge) {
+    if (arguments.is_paged) return scan_snapshot(client, arguments);
     exit_with_message(
         ExitStatus::kRejected,
         fmt::format("rejected: one transaction returns at most {} rows and {} MiB; narrow the scan with "
-                    "--prefix or --limit, or pass --paged to read it in several transactions, which may "
-                    "show part of a concurrent write",
+                    "--prefix or --limit, or pass --paged to read it from a pass over all shards",
                     kMaxScanLimit, kMaxResultBytes >> 20));
   }
   require_success(result);
-  print_rows(result.get_rows(0));
+  std::ranges::for_each(result.get_rows(0), print_row);
 }
 
 void run_look_up(const DataArguments& arguments) {
@@ -193,7 +195,7 @@ void add_data_commands(CLI::App& app) {
       ->check(CLI::PositiveNumber.description(""));
   scan.add_flag("--reverse", arguments.is_reverse, "Descending order");
   scan.add_flag("--paged", arguments.is_paged,
-                "Read any number of rows in several transactions, which is no consistent snapshot");
+                "Read a larger range from one snapshot, which can take as long as an export");
 
   builder.add_command("add", "Add to the integer of a key; an absent key counts as 0", run_add)
       .add_key()

@@ -106,7 +106,7 @@ v1::Transaction read_message(const std::string& path) {
   }
 }
 
-// It points into both arguments.
+// It points into `arguments`.
 client::RequestOptions get_request_options(const DataArguments& arguments, const v1::Transaction& message) {
   client::RequestOptions options = get_read_options(arguments);
   if (!message.has_read_options()) return options;
@@ -114,7 +114,6 @@ client::RequestOptions get_request_options(const DataArguments& arguments, const
     throw std::runtime_error("--local excludes read_options in " + describe_input(arguments.value));
   const v1::ReadOptions& read_options = message.read_options();
   options.read_mode = static_cast<client::ReadMode>(read_options.mode());
-  options.token = read_options.token();
   if (read_options.max_staleness_ms() != 0)
     options.max_staleness = std::chrono::milliseconds(read_options.max_staleness_ms());
   return options;
@@ -153,6 +152,8 @@ void run_execute(const DataArguments& command_arguments) {
   merge_field(arguments.request_id, message.request_id(), "--id differs from request_id in " + input_name);
   merge_field(arguments.id_partition, message.id_partition(),
               "--id-partition differs from id_partition in " + input_name);
+  merge_field(arguments.token, message.read_options().token(),
+              "--token differs from read_options.token in " + input_name);
   if (message.id_scope() != v1::ID_SCOPE_GLOBAL) {
     if (arguments.id_scope == client::IdScope::kGlobal)
       throw std::runtime_error("--id-scope differs from id_scope in " + input_name);

@@ -180,3 +180,23 @@ def test_scan_beyond_one_transaction_requires_paged(cluster: LocalCluster, clien
         assert "--paged" in message
         lines = cluster.run_command("scan", partition, "--paged").splitlines()
         assert [len(line) for line in lines] == expected_lengths
+
+
+def test_paged_scan_shows_no_part_of_a_concurrent_write(cluster: LocalCluster, client: Client) -> None:
+    items = [f"row/{index:05}" for index in range(10_500)]
+    padding = "x" * 100
+    setup = Transaction().put("paged", "after", 0).put("paged", "s", 0).put("paged-2", "row/0", 0)
+    for item in items:
+        setup.put("paged", item, padding)
+    client.execute(setup).require_commit()
+    lines = [f"{item}\t{padding}" for item in items]
+    arguments = ["scan", "paged", "--prefix", "row/", "--paged"]
+    assert cluster.run_command(*arguments, "--limit", "10001").splitlines() == lines[:10_001]
+    assert cluster.run_command(*arguments, "--limit", "10001", "--reverse").splitlines() == lines[:498:-1]
+    command = [PROGRAM, *arguments, "--dir", cluster.directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        # The full pipe stops the command long before its last row.
+        first_line = process.stdout.readline()
+        client.execute(Transaction().put("paged", items[0], 1).put("paged", items[-1], 1)).require_commit()
+        is_unchanged = (first_line + process.stdout.read()).splitlines() == lines
+    assert is_unchanged and process.returncode == 0
