@@ -6,8 +6,8 @@ reads have been confirmed.
 
 Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 ask the node to discard their rejections, so the first that commits takes the id. A call that is declined,
-rejected or invalid stores a rejection under the id before it reports that. Any other exception of the body
-stores nothing, so the call is unknown unless the id has an outcome.
+rejected or invalid stores a rejection under the id before it reports that. A denial or any other exception
+of the body stores nothing, so the call is unknown unless the id has an outcome.
 journal/decisions/interactive-request-ids.md has the reasons.
 
 A commit with that id also stores what its body read. A call that finds a commit of other operations replays
@@ -23,7 +23,7 @@ from typing import Generic, TypeVar, cast
 from ._id_rejection import make_id_rejection
 from ._interactive import Attempt, Key
 from ._rejected_write import RejectedWrite, find_rejected_write
-from ._request import RequestKind, Submission, draw_backoff, run_callback
+from ._request import DENIAL_MESSAGE_PREFIX, RequestKind, Submission, draw_backoff, run_callback
 from ._result import (
     Aborted,
     AbortReason,
@@ -58,6 +58,10 @@ def _is_decline(error: Exception) -> bool:
     if isinstance(error, ExceptionGroup):
         return error.subgroup(Decline) is not None
     return isinstance(error, Decline)
+
+
+def _is_denial(result: Result[None]) -> bool:
+    return isinstance(result, (Invalid, Unknown)) and result.message.startswith(DENIAL_MESSAGE_PREFIX)
 
 
 def _make_unknown(error: Exception, id_partition: bytes) -> Unknown:
@@ -222,8 +226,7 @@ class AttemptLoop(Generic[T]):
         validation = await self._validate_reads(attempt, write)
         if not isinstance(validation, Committed):
             return await self._handle_validation_failure(attempt, validation)
-        rejection = failure if isinstance(failure, Rejected) else None
-        other_result = await self._reject_request_id(attempt, rejection)
+        other_result = await self._reject_request_id(attempt, failure)
         return failure if other_result is None else other_result
 
     async def _confirm_rejected_read(self, attempt: Attempt, rejection: Rejected) -> Result[T] | None:
@@ -249,22 +252,32 @@ class AttemptLoop(Generic[T]):
     async def _handle_validation_failure(
         self, attempt: Attempt, validation: OtherResult | None
     ) -> Result[T] | None:
-        other_result = await self._reject_request_id(attempt) if isinstance(validation, Invalid) else None
+        if not isinstance(validation, Invalid):
+            return validation
+        other_result = await self._reject_request_id(attempt, validation)
         return validation if other_result is None else other_result
 
     async def _reject_request_id(
-        self, attempt: Attempt, rejection: Rejected | None = None
+        self, attempt: Attempt, failure: Rejected | Invalid | None = None
     ) -> Result[T] | None:
         """Store a rejection under the caller's id, if any. Return None, or the result that prevents it.
 
-        The stored reason is that of `rejection`, or else CHECK_FAILED.
+        The stored reason is that of a rejected `failure`, or else CHECK_FAILED.
         """
         if (key := self._guard_key) is None:
             return None
+        if isinstance(failure, Invalid) and _is_denial(failure):
+            # The request may commit once the caller has the grant.
+            return Unknown(id_partition=key[0], message=failure.message)
         submission = replace(self._submission, on_provisional=None, on_rollback=None)
-        reason = RejectReason.CHECK_FAILED if rejection is None else rejection.reason
+        reason = failure.reason if isinstance(failure, Rejected) else RejectReason.CHECK_FAILED
         submission.rejection = Rejected(reason=reason, failed_operation=0)
-        [result] = await self._execute_all([make_id_rejection(key[0], attempt)], submission)
+        # The caller may have only a read grant for a partition.
+        for stores_where_read in (True, False):
+            operations = make_id_rejection(key[0], attempt, stores_where_read)
+            [result] = await self._execute_all([operations], submission)
+            if not _is_denial(result):
+                break
         if not isinstance(result, Rejected):
             return cast(OtherResult, result)
         if result.reason is not reason:

@@ -33,6 +33,8 @@ from ._wire import Bytes, encode_field, encode_text, encode_varint, make_bytes_k
 from .v1 import tideline_pb2 as proto
 
 _MAX_REQUEST_ID_BYTES = 255
+# Starts the message of an Invalid or Unknown result that a node has denied.
+DENIAL_MESSAGE_PREFIX = "not authorized: "
 MAX_PARTITION_BYTES = 1024
 MAX_TRANSACTION_BYTES = 8 << 20
 # A node accepts messages of 16 MiB. The remainder is for the request id and the other fields.

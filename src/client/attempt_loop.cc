@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/body_exception.h"
+#include "client/denial.h"
 #include "client/id_rejection.h"
 #include "client/operation_encoder.h"
 #include "client/rejected_write.h"
@@ -193,9 +194,18 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
     exception_ = exception;
     return end_loop(std::move(result));
   }
+  // The request may commit once the caller has the grant.
+  if (is_denial(result)) return end_without_effect(result);
+  reject_request_id(result, exception, /*stores_where_read=*/true);
+}
+
+void AttemptLoop::reject_request_id(const Result& result, const std::exception_ptr& exception,
+                                    bool stores_where_read) {
   const RejectReason own_reason =
       result.outcome == Outcome::kRejected ? result.reject_reason : RejectReason::kCheckFailed;
-  auto handle_rejection = [this, result, exception, own_reason](Result rejection) {
+  auto handle_rejection = [=, this](Result rejection) {
+    // The caller may have only a read grant for a partition.
+    if (stores_where_read && is_denial(rejection)) return reject_request_id(result, exception, false);
     if (rejection.outcome == Outcome::kIdConflict) return handle_id_conflict(rejection);
     if (rejection.outcome != Outcome::kRejected) return end_loop(rejection);
     rejection.is_from_other_run = rejection.reject_reason != own_reason;
@@ -204,7 +214,7 @@ void AttemptLoop::end_with_failure(Result result, const std::exception_ptr& exce
   };
   Submission submission = make_write_submission(/*discards_rejection=*/false);
   submission.reject_reason = own_reason;
-  dispatcher_.submit_request(make_id_rejection(id_partition_, *attempt_), submission,
+  dispatcher_.submit_request(make_id_rejection(id_partition_, *attempt_, stores_where_read), submission,
                              {.on_final = std::move(handle_rejection)});
 }
 

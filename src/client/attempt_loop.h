@@ -7,8 +7,8 @@
 //
 // Without a request id of the caller's, each attempt has a generated one. With one, all attempts carry it and
 // ask the node to discard their rejections, so the first that commits takes the id. A call that is declined,
-// rejected or invalid stores a rejection under the id before it reports that. Any other exception of the body
-// stores nothing, so the call is unknown unless the id has an outcome.
+// rejected or invalid stores a rejection under the id before it reports that. A denial or any other exception
+// of the body stores nothing, so the call is unknown unless the id has an outcome.
 // journal/decisions/interactive-request-ids.md has the reasons.
 //
 // A commit with that id also stores what its body read. A call that finds a commit of other operations
@@ -58,6 +58,7 @@ class AttemptLoop {
   // Ends the loop with `result` and `exception`, if the caller's request id has no outcome yet. It then gets
   // a rejection.
   void end_with_failure(Result result, const std::exception_ptr& exception);
+  void reject_request_id(const Result& result, const std::exception_ptr& exception, bool stores_where_read);
   // A repeat of a committed call may throw because it reads the effects of that commit.
   void look_up_outcome();
   void handle_id_conflict(const Result& conflict);

@@ -1,6 +1,6 @@
 #include "client/id_rejection.h"
 
-#include <set>
+#include <map>
 #include <string>
 
 #include "model/limits.h"
@@ -8,8 +8,8 @@
 
 namespace tideline::client {
 
-Transaction make_id_rejection(std::string_view id_partition, Attempt& attempt) {
-  std::set<std::string> partitions;
+Transaction make_id_rejection(std::string_view id_partition, Attempt& attempt, bool stores_where_read) {
+  std::map<std::string, bool> is_written_by_partition;
   for (const Transaction* part : std::initializer_list<const Transaction*>{
            &attempt.get_checks(), &attempt.get_failed_read(), &attempt.get_writes()}) {
     v1::Transaction message;
@@ -17,16 +17,16 @@ Transaction make_id_rejection(std::string_view id_partition, Attempt& attempt) {
     for (const v1::Operation& operation : message.operations()) {
       const std::string& partition = operation.partition();
       if (partition != id_partition && !partition.empty() && partition.size() <= kMaxPartitionBytes)
-        partitions.insert(partition);
+        is_written_by_partition[partition] |= part->has_writes();
     }
   }
   Transaction rejection;
   rejection.remove(id_partition, "");
   size_t byte_count = id_partition.size();
-  for (const std::string& partition : partitions) {
+  for (const auto& [partition, is_written] : is_written_by_partition) {
     byte_count += partition.size();
     if (rejection.get_operation_count() == kMaxOperationCount || byte_count > kMaxTransactionBytes) break;
-    rejection.remove(partition, "");
+    is_written || stores_where_read ? rejection.remove(partition, "") : rejection.check_absent(partition, "");
   }
   return rejection;
 }

@@ -38,6 +38,28 @@ TEST(InteractiveTest, RepeatsAfterConflictWithNewId) {
   EXPECT_EQ(sends.at(3).operations(1).integer_value(), 10);
 }
 
+TEST(InteractiveTest, DeclineNeedsNoWriteGrantForWhatTheBodyRead) {
+  FakeNode node({make_read({1}), {kCommitted}, {make_answer(v1::DENIED)}, {make_rejection(0)}});
+  Client client(make_options({node.get_address()}));
+  EXPECT_THROW((void)client.transact(throw_balance, {.request_id = "id", .id_partition = "order"}), Decline);
+  const v1::Transaction rejection = node.get_sends().at(3);
+  std::vector<std::string> operations;
+  for (const v1::Operation& operation : rejection.operations())
+    operations.push_back(v1::Operation::Kind_Name(operation.kind()) + " " + operation.partition());
+  EXPECT_THAT(operations, ElementsAre("DELETE order", "CHECK_ABSENT alice", "DELETE bob"));
+}
+
+TEST(InteractiveTest, DeniedReadStoresNoRejection) {
+  const Answers denial = {make_answer(v1::DENIED)};
+  for (const Answers& validation : {Answers{kCommitted}, denial}) {
+    FakeNode node({denial, validation, {make_rejection(0)}});
+    const Result result = Client(make_options({node.get_address()}))
+                              .transact(double_balance, {.request_id = "id", .id_partition = "order"});
+    EXPECT_THAT(result.to_string(), testing::StartsWith("unknown: not authorized"));
+    EXPECT_EQ(node.get_sends().size(), 2);
+  }
+}
+
 TEST(InteractiveTest, ReadsPartitionsApartAndRepeatedConflictKeyAlone) {
   const Answers alice_conflict = {make_rejection(0)};
   const Answers bob_conflict = {make_rejection(1)};
