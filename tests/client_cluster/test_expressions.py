@@ -119,6 +119,7 @@ def test_resend_returns_the_stored_outcome_and_another_formula_conflicts(client:
 
 def test_daily_limit_holds_under_concurrent_payments(client: Client) -> None:
     payer = "virginia/limited"
+    client.execute(Transaction().put("tokyo/shop", "balance", 0)).require_commit()
     client.execute(Transaction().put(payer, "balance", 1000).put(payer, "limit", 100)).require_commit()
     for day in ("2030-01-01", "2030-01-02"):
         payments = [RECIPES["pay_within_limit"](payer, "tokyo/shop", 15, day) for _ in range(10)]
@@ -129,7 +130,7 @@ def test_daily_limit_holds_under_concurrent_payments(client: Client) -> None:
 @pytest.mark.parametrize("site", ["virginia", "singapore"])
 def test_hold_is_captured_once(client: Client, site: str) -> None:
     payer, payee = f"{site}/guest", f"virginia/hotel-for-{site}"
-    client.execute(Transaction().put(payer, "balance", 100)).require_commit()
+    client.execute(Transaction().put(payer, "balance", 100).put(payee, "balance", 0)).require_commit()
     client.execute(RECIPES["create_hold"](payer, "room", 80)).require_commit()
     assert execute_all(client, [RECIPES["capture_hold"](payer, "room", payee, 81)]) == {
         RejectReason.CHECK_FAILED: 1
@@ -146,6 +147,7 @@ def test_sweeps_conserve_money_among_concurrent_credits(client: Client) -> None:
     sweep = RECIPES["sweep_balance"]("tokyo/till", "virginia/treasury", 25)
     client.execute(sweep).require_commit()
     assert read_values(client, ("tokyo/till", "balance"), ("virginia/treasury", "balance")) == [None, None]
+    client.execute(Transaction().put("virginia/treasury", "balance", 0)).require_commit()
     transactions = [Transaction().add("tokyo/till", "balance", 10)] * 40 + [sweep] * 8
     random.Random(1).shuffle(transactions)
     assert execute_all(client, transactions) == {"committed": 48}
@@ -157,6 +159,7 @@ def test_history_has_every_running_balance_in_order(client: Client) -> None:
     payers = [f"{site}/customer" for site in ("virginia", "oregon", "tokyo")]
     for payer in payers:
         client.execute(Transaction().put(payer, "balance", 100)).require_commit()
+    client.execute(Transaction().put("frankfurt/cafe", "balance", 0)).require_commit()
     payments = [RECIPES["pay_with_running_balances"](payer, "frankfurt/cafe", 5) for payer in payers * 5]
     assert execute_all(client, payments) == {"committed": 15}
     for account, expected in (("frankfurt/cafe", range(5, 80, 5)), (payers[2], range(95, 70, -5))):
