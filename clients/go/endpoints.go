@@ -337,7 +337,7 @@ func (s *endpointSet) sendProbe(e *endpoint, now time.Duration) {
 	for index := 0; index < lookUpsPerProbe; index++ {
 		lookUp := newLookUp(fmt.Sprintf("probe-%d-%d", round, index), "probe")
 		batch.Transactions = append(batch.Transactions,
-			&pb.Transaction{Operations: lookUp.operations, Tag: makeProbeTag(now), FinalOnly: true})
+			&pb.Transaction{Operations: lookUp.listOperations(), Tag: makeProbeTag(now), FinalOnly: true})
 	}
 	e.nextProbeTime, e.probedSince = now+s.getProbeInterval(), minDuration(e.probedSince, now)
 	// Encoding fails only for string fields and required fields, which this message lacks.

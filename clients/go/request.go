@@ -42,8 +42,9 @@ type request struct {
 	requestID, idPartition string
 	hasWrites              bool
 	// Another process may send the same request id.
-	hasCallerID bool
-	readMode    pb.ReadOptions_Mode
+	hasCallerID  bool
+	readMode     pb.ReadOptions_Mode
+	isPinRenewal bool
 
 	startTime, deadline time.Duration
 	// The time of the send in flight, or else the earliest time of the next one.
@@ -82,8 +83,9 @@ func newRequest(transaction *Transaction, options *requestOptions, readOptions *
 		return nil, &InvalidError{transaction.argumentError}
 	}
 	r := &request{hasWrites: transaction.hasWrites, readMode: readOptions.GetMode(), hasEvents: make(chan struct{}, 1)}
+	r.isPinRenewal = r.readMode == pb.ReadOptions_PINNED && readOptions.Page == nil
 	message := &pb.Transaction{
-		Operations:  transaction.operations,
+		Operations:  transaction.listOperations(),
 		ReadOptions: readOptions,
 		FinalOnly:   options.onProvisional == nil && options.onRollback == nil,
 	}

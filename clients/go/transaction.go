@@ -4,21 +4,32 @@ import (
 	"fmt"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tideline.example/tideline/tidelinepb"
 )
 
 // A Transaction is a list of operations on keys (partition, item), which execute in order and atomically. Keys may
 // hold any bytes. Operations are indexed from 0 in the order of the calls, which copy their arguments. After an
-// invalid argument, executing the transaction returns an *InvalidError.
+// invalid argument, executing the transaction returns an *InvalidError. A copy, as in `payment := *template`, is
+// independent of its original.
 type Transaction struct {
-	operations []*pb.Operation
-	hasWrites  bool
+	// nil without operations.
+	last      *operationNode
+	hasWrites bool
 	// The description of the first invalid argument.
 	argumentError string
 }
 
+// An operationNode never changes after the call that has added it, because copies of a Transaction share it.
+type operationNode struct {
+	operation *pb.Operation
+	index     int
+	previous  *operationNode
+}
+
 // NewTransaction returns a transaction without operations.
-func NewTransaction() *Transaction { return &Transaction{operations: make([]*pb.Operation, 0, 4)} }
+func NewTransaction() *Transaction { return &Transaction{} }
 
 // A Range selects the rows of one partition whose items are in [Start, End).
 type Range struct {
@@ -65,7 +76,12 @@ func MaxExpression(bound Expression) AddOption {
 func MustExist() AddOption { return func(_ *Transaction, o *pb.Operation) { o.MustExist = true } }
 
 // Len returns the number of operations.
-func (t *Transaction) Len() int { return len(t.operations) }
+func (t *Transaction) Len() int {
+	if t.last == nil {
+		return 0
+	}
+	return t.last.index + 1
+}
 
 // Get returns the value of the key in Result.Values.
 func (t *Transaction) Get(partition, item string) *Transaction {
@@ -161,12 +177,30 @@ func (t *Transaction) Check(partition string, condition Expression) *Transaction
 
 // OnlyIf skips the last operation, a write or a check without a guard, if guard is 0.
 func (t *Transaction) OnlyIf(guard Expression) *Transaction {
-	if t.Len() == 0 || t.operations[t.Len()-1].Guard != nil {
+	if t.last == nil || t.last.operation.Guard != nil {
 		t.recordError("OnlyIf must follow an operation that has no guard")
-	} else {
-		t.operations[t.Len()-1].Guard = t.encodeExpression(guard)
+		return t
 	}
+	guarded := proto.Clone(t.last.operation).(*pb.Operation)
+	guarded.Guard = t.encodeExpression(guard)
+	t.last = &operationNode{guarded, t.last.index, t.last.previous}
 	return t
+}
+
+func (t *Transaction) listOperations() []*pb.Operation {
+	operations := make([]*pb.Operation, t.Len())
+	for node := t.last; node != nil; node = node.previous {
+		operations[node.index] = node.operation
+	}
+	return operations
+}
+
+func (t *Transaction) hasGet(get requiredGet) bool {
+	node := t.last
+	for node != nil && node.index > get.index {
+		node = node.previous
+	}
+	return node != nil && node.operation == get.operation
 }
 
 func (t *Transaction) recordError(format string, arguments ...any) {
@@ -177,7 +211,7 @@ func (t *Transaction) recordError(format string, arguments ...any) {
 
 func (t *Transaction) addOperation(kind pb.Operation_Kind, partition, item string) *pb.Operation {
 	operation := &pb.Operation{Kind: kind, Partition: []byte(partition), Item: []byte(item)}
-	t.operations = append(t.operations, operation)
+	t.last = &operationNode{operation, t.Len(), t.last}
 	t.hasWrites = t.hasWrites || pb.Operation_PUT <= kind && kind <= pb.Operation_STAMPED_PUT
 	return operation
 }
@@ -231,7 +265,7 @@ func (t *Transaction) encodeExpression(expression Expression) *pb.Expression {
 		t.recordError("operation %d: a Read is not from Transaction.Read", t.Len()-1)
 	}
 	for _, get := range node.requiredGets {
-		if get.index >= t.Len() || t.operations[get.index] != get.operation {
+		if !t.hasGet(get) {
 			t.recordError("operation %d: an expression has a Read of another transaction", t.Len()-1)
 		}
 	}

@@ -2,6 +2,9 @@
 
 An operand is an int, bytes, or a tuple of an operator and its operands. ("read", 0) refers to the first
 operation of the kind `read`. It is encoded as {kind, text, operands}.
+
+The kind `copy` copies the transaction. An operation with `on_copy` goes to that copy, which is never
+executed. The kind `guard` only applies its `guard` to the last operation.
 """
 
 from driver import encode_bytes
@@ -18,8 +21,8 @@ def encode_operand(operand):
 
 
 def make_operation(kind, partition, item="", value=None, **members):
-    """`members` are min, max, must_exist, guard, end, is_prefix, limit, reverse and rows."""
-    operation = dict(kind=kind, partition=partition, item=item, must_exist=False)
+    """`members` are min, max, must_exist, guard, end, is_prefix, limit, reverse, rows and on_copy."""
+    operation = dict(kind=kind, partition=partition, item=item, must_exist=False, on_copy=False)
     operation |= dict(end="", is_prefix=False, limit=0, reverse=False, rows=[]) | members
     if value is not None:
         operation["value"] = value

@@ -43,6 +43,19 @@ def test_writes(client):
     ]
 
 
+# The transactions of the other libraries cannot be copied.
+@pytest.mark.libraries("cpp", "python", "go")
+def test_copy_of_a_transaction_is_independent(client):
+    client.commit(
+        op("add", "copies", "debit", -30),
+        op("copy", ""),
+        op("add", "copies", "ben", 30),
+        op("guard", "", guard=0, on_copy=True),
+        op("add", "copies", "cat", 30, on_copy=True),
+    )
+    assert client.commit(op("scan", "copies")).rows[0] == [(b"ben", 30), (b"debit", -30)]
+
+
 def test_ranges(client):
     rows = [(b"a", 0), (b"a\xff", b""), (b"a\xff\xff", 2), (b"b", 3), (b"\xff\1", 4)]
     client.commit(*(op("put", "ranges", *row) for row in rows))

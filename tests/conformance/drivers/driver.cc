@@ -108,9 +108,12 @@ void add_value_operation(Transaction& transaction, const Json& operation, const 
 }
 
 Transaction build_transaction(const Json& operations) {
-  Transaction transaction;
+  Transaction original;
+  Transaction copy;
   Reads reads;
   for (const Json& operation : operations) {
+    if (operation.at("kind") == "copy") copy = original;
+    Transaction& transaction = operation.at("on_copy") ? copy : original;
     const std::string kind = operation.at("kind");
     const std::string partition = get_bytes(operation, "partition");
     const std::string item = get_bytes(operation, "item");
@@ -123,7 +126,7 @@ Transaction build_transaction(const Json& operations) {
     if (operation.contains("value")) add_value_operation(transaction, operation, reads);
     if (operation.contains("guard")) transaction.only_if(build_expression(operation.at("guard"), reads));
   }
-  return transaction;
+  return original;
 }
 
 // `value` is a Value or a RowView.

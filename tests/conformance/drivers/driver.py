@@ -1,6 +1,7 @@
 """The driver of the Python library. ../driver.py describes its input and output."""
 
 import asyncio
+import copy
 import json
 import operator
 import sys
@@ -56,8 +57,9 @@ def build_operand(operand, reads):
 
 
 def build_transaction(operations):
-    transaction, reads = tideline.Transaction(), []
+    original, duplicate, reads = tideline.Transaction(), None, []
     for operation in operations:
+        transaction = duplicate if operation["on_copy"] else original
         partition, item, end = (bytes.fromhex(operation[name]) for name in ("partition", "item", "end"))
         value, low, high, guard = (
             build_operand(operation.get(name), reads) for name in ("value", "min", "max", "guard")
@@ -66,6 +68,10 @@ def build_transaction(operations):
             end = tideline.ScanRange.from_prefix(item).end
         scan_range = tideline.ScanRange(item, end, operation["limit"], operation["reverse"])
         match operation["kind"]:
+            case "copy":
+                duplicate = copy.copy(original)
+            case "guard":
+                pass
             case "read":
                 reads.append(transaction.read(partition, item))
             case "scan":
@@ -81,7 +87,7 @@ def build_transaction(operations):
                 getattr(transaction, method)(partition, item, *([] if value is None else [value]))
         if guard is not None:
             transaction.only_if(guard)
-    return transaction
+    return original
 
 
 def encode_value(value):

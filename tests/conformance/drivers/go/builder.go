@@ -29,6 +29,7 @@ type operation struct {
 	Value, Min, Max, Guard *operand
 	MustExist              bool `json:"must_exist"`
 	IsPrefix               bool `json:"is_prefix"`
+	OnCopy                 bool `json:"on_copy"`
 	Limit                  int
 	Reverse                bool
 	Rows                   []operation
@@ -50,6 +51,7 @@ func requireValue[T any](value T, err error) T {
 
 type builder struct {
 	transaction *tideline.Transaction
+	duplicate   tideline.Transaction
 	reads       []tideline.Read
 }
 
@@ -108,12 +110,17 @@ func (b *builder) buildAddOptions(o operation) (options []tideline.AddOption) {
 
 func (b *builder) addOperation(o operation) {
 	t, partition, item := b.transaction, string(o.Partition), string(o.Item)
+	if o.OnCopy {
+		t = &b.duplicate
+	}
 	itemRange := tideline.Range{Start: item, End: string(o.End)}
 	if o.IsPrefix {
 		itemRange = tideline.PrefixRange(item)
 	}
 	itemRange.Limit, itemRange.Reverse = o.Limit, o.Reverse
 	switch o.Kind {
+	case "copy":
+		b.duplicate = *t
 	case "get":
 		t.Get(partition, item)
 	case "read":
