@@ -20,12 +20,11 @@ const tickInterval = 10 * time.Millisecond
 // A Client batches the requests of all goroutines on one stream, resends them with the same request id until their
 // deadline, and moves to another node when one fails. Create one per process.
 type Client struct {
-	endpointNames []string
-	options       Options
-	creationTime  time.Time
-	hasRequests   chan struct{}
-	closed        chan struct{}
-	goroutines    sync.WaitGroup
+	options      Options
+	creationTime time.Time
+	hasRequests  chan struct{}
+	closed       chan struct{}
+	goroutines   sync.WaitGroup
 
 	// mutex guards the following, and all requests and endpoints.
 	mutex      sync.Mutex
@@ -48,7 +47,6 @@ func NewClient(endpoints []string, options Options) (*Client, error) {
 	}
 	c := &Client{
 		options: options, creationTime: time.Now(), hasRequests: make(chan struct{}, 1), closed: make(chan struct{}),
-		endpointNames: append([]string(nil), endpoints...),
 	}
 	c.dispatcher = newDispatcher(newEndpointSet(endpoints, options, c.openStream), options)
 	c.startGoroutine(c.runDispatcher)
@@ -138,6 +136,23 @@ func (c *Client) startRequest(ctx context.Context, r *request) {
 	}
 	c.mutex.Unlock()
 	sendSignal(c.hasRequests)
+}
+
+// listFeedTargets returns the cluster id, if it is known, and the nodes, with the current one first. It also starts a
+// check of the endpoints, so that a later call names a working one first.
+func (c *Client) listFeedTargets() (clusterID string, nodes []feedTarget) {
+	c.updateDispatcher(func(d *dispatcher, now time.Duration) {
+		clusterID, d.lastActiveTime = d.clusterID, now
+		// Without an id, a node of another cluster could answer first.
+		if clusterID != "" {
+			d.probeAll(now)
+		}
+		for _, e := range append([]*endpoint{d.current}, d.endpoints...) {
+			nodes = append(nodes, feedTarget{e.name, e.address})
+		}
+	})
+	sendSignal(c.hasRequests)
+	return clusterID, nodes
 }
 
 func (c *Client) cancelRequest(r *request, err error) {

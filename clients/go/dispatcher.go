@@ -49,7 +49,11 @@ func newDispatcher(endpoints *endpointSet, options Options) *dispatcher {
 func (d *dispatcher) submitRequest(r *request, timeout, now time.Duration) {
 	r.startTime, r.deadline = now, now+minDuration(timeout, maxTimeout)
 	d.requests[r] = struct{}{}
-	d.queuedRequests = append(d.queuedRequests, r)
+	if r.isPinRenewal {
+		d.delayedRequests = append(d.delayedRequests, r)
+	} else {
+		d.queuedRequests = append(d.queuedRequests, r)
+	}
 	d.nextExpiryTime, d.lastActiveTime = minDuration(d.nextExpiryTime, r.deadline), now
 }
 
@@ -117,6 +121,15 @@ func (d *dispatcher) resendDelayedRequests(now time.Duration) {
 	inFlightCount := len(d.requests) - len(delayedRequests)
 	for _, r := range delayedRequests {
 		if r.isFinished {
+			continue
+		}
+		if r.isPinRenewal {
+			// It bypasses the queue and the pacer, because the pin would expire behind a backlog.
+			if now >= r.sendTime && d.current.isOpen {
+				d.current.writeBatch(d.startSend(nil, r, d.current, now), now)
+			} else {
+				d.delayedRequests = append(d.delayedRequests, r)
+			}
 			continue
 		}
 		isRefused := r.lastFailure.GetAbortReason() == pb.AbortReason_OVERLOADED
@@ -266,7 +279,7 @@ func (d *dispatcher) handleFailedSend(r *request, answer *pb.Answer, now time.Du
 		d.resendPacer.recordRefusal()
 		exceedsBudget := len(d.delayedRequests) >= d.resendBudget && len(d.requests) > maxExemptRequestCount
 		// A request that may have taken effect is always resent, because only that settles it.
-		if exceedsBudget && r.abortCount == r.sendCount {
+		if exceedsBudget && r.abortCount == r.sendCount && !r.isPinRenewal {
 			d.interruptRequest(r, "the cluster is overloaded, and the resend budget is exhausted", nil)
 			return
 		}

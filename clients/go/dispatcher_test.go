@@ -26,6 +26,8 @@ type simulation struct {
 	backlogDelay time.Duration
 	// This node accepts no further connection.
 	deadName string
+	// The connections accept no further batch from the queue.
+	isBlocked bool
 }
 
 type simulatedConnection struct {
@@ -34,7 +36,7 @@ type simulatedConnection struct {
 	answers    []scheduledAnswer
 }
 
-func (c *simulatedConnection) isWritable() bool { return true }
+func (c *simulatedConnection) isWritable() bool { return !c.simulation.isBlocked }
 func (c *simulatedConnection) close()           {}
 
 func (c *simulatedConnection) writeBatch(encoded []byte) {
@@ -159,4 +161,16 @@ func TestEndpointKeepsItsAddressWhileTheNameHasIt(t *testing.T) {
 		addresses = append(addresses, e.name+"="+e.address)
 	}
 	expectEqual(t, addresses, []string{"near:1=d", "near:1=", "near:1=c", "far:1="})
+}
+
+func TestPinRenewalPassesTheBacklog(t *testing.T) {
+	s := newSimulation()
+	s.isBlocked = true
+	write := s.submitWrite()
+	renewal, _ := newRequest(&Transaction{}, &requestOptions{}, &pb.ReadOptions{Mode: pb.ReadOptions_PINNED})
+	s.submitRequest(renewal, time.Minute, s.now)
+	s.advanceTime(100*time.Millisecond, 0)
+	if write.sendCount != 0 || renewal.sendCount != 1 {
+		t.Errorf("the write has %d sends and the renewal %d; expected 0 and 1", write.sendCount, renewal.sendCount)
+	}
 }

@@ -1,6 +1,7 @@
 package tideline
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,9 @@ import (
 const (
 	// A stream is replaced if it has no batch for this long plus the failover timeout.
 	maxBatchInterval = 4 * time.Second
-	feedRetryDelay   = 200 * time.Millisecond
+	// A large batch on a slow link cannot be told from silence, so the next stream waits this many times as long.
+	batchTimeoutFactor = 4
+	feedRetryDelay     = 200 * time.Millisecond
 )
 
 // The errors that ReadFeed wraps.
@@ -32,7 +35,7 @@ var (
 	ErrFeedRefused = errors.New("tideline: the change feed was refused")
 )
 
-// FeedOptions selects the transactions of Client.ReadFeed. The zero value selects all that are confirmed after the call.
+// FeedOptions selects the transactions of Client.ReadFeed. The zero value starts at the time of the call.
 type FeedOptions struct {
 	// Cursor is the cursor or token after which the feed starts. Without it, FromOldest starts at the oldest instant
 	// of the archive.
@@ -77,53 +80,108 @@ type FeedBatch struct {
 
 // ReadFeed calls consume with each batch of the change feed, at least once a second. After a failure, the feed
 // continues at the last cursor. It returns nil at the end that options sets. Otherwise it returns the first error of
-// consume or ctx, ErrClosed, or one of the errors above, such as after Options.Timeout without a batch.
+// consume or ctx, ErrClosed, or one of the errors above, such as after Options.Timeout without a stream.
 func (c *Client) ReadFeed(ctx context.Context, options FeedOptions, consume func(FeedBatch) error) error {
-	request := &pb.FeedRequest{
-		Cursor: options.Cursor, FromOldest: options.FromOldest, EndCursor: options.EndCursor,
-		UntilPresent: options.UntilPresent, Unordered: options.Unordered, ClusterId: c.options.ClusterID,
-		PartitionPrefix: []byte(options.PartitionPrefix), ConsumerIndex: options.ConsumerIndex,
-		ConsumerCount: options.ConsumerCount,
+	silenceTimeout := maxBatchInterval + c.options.FailoverTimeout
+	reader := feedReader{
+		client: c, consume: consume, silenceTimeout: silenceTimeout, batchTimeout: silenceTimeout,
+		askedNodes: map[feedTarget]bool{},
+		request: &pb.FeedRequest{
+			Cursor: options.Cursor, FromOldest: options.FromOldest, EndCursor: options.EndCursor,
+			UntilPresent: options.UntilPresent, Unordered: options.Unordered,
+			PartitionPrefix: []byte(options.PartitionPrefix), ConsumerIndex: options.ConsumerIndex,
+			ConsumerCount: options.ConsumerCount,
+		},
 	}
-	addresses, lastBatchTime, lastFailure := c.endpointNames, time.Now(), ""
-	for {
-		if len(addresses) == 0 {
-			if time.Since(lastBatchTime) >= c.options.Timeout {
-				return fmt.Errorf("%w (%s)", ErrFeedUnavailable, lastFailure)
-			}
+	return reader.readBatches(ctx)
+}
+
+// A feedTarget is the HOST:PORT of a node or an archiver, and the IP address of HOST if the client has chosen one.
+type feedTarget struct{ name, address string }
+
+// A feedReader is one call of ReadFeed. docs/internals/clients.md describes its loop, which all libraries share.
+type feedReader struct {
+	client                       *Client
+	consume                      func(FeedBatch) error
+	request                      *pb.FeedRequest
+	silenceTimeout, batchTimeout time.Duration
+	// Those that a node has named, and that have not been tried since.
+	archivers  []string
+	askedNodes map[feedTarget]bool
+}
+
+// errRedirected ends the stream of a node that has named the archivers.
+var errRedirected = errors.New("the node has named the archivers")
+
+func (r *feedReader) readBatches(ctx context.Context) error {
+	startTime := time.Now()
+	lastStreamTime := startTime
+	for r.client.getStopError(ctx) == nil {
+		clusterID, nodes := r.client.listFeedTargets()
+		r.request.ClusterId, r.request.StartTime, r.request.StartAgeMs = clusterID, 0, 0
+		if len(r.request.Cursor) == 0 && !r.request.FromOldest {
+			r.request.StartTime, r.request.StartAgeMs = uint64(startTime.UnixMicro()), uint64(time.Since(startTime).Milliseconds())
+		}
+		target, hasTarget := r.takeTarget(nodes)
+		if !hasTarget {
 			time.Sleep(feedRetryDelay)
-			addresses = c.endpointNames
+			continue
 		}
-		address, hasBatch := addresses[0], false
-		addresses = addresses[1:]
+		hasBatch := false
 		var stopError error
-		err := c.readFeedStream(ctx, address, request, func(batch *pb.FeedBatch) bool {
-			addresses = append(batch.ServerAddresses, addresses...)
-			if len(batch.ServerAddresses) == 0 {
-				stopError = consume(decodeFeedBatch(batch))
-				request.Cursor, lastBatchTime, hasBatch = batch.Cursor, time.Now(), true
+		err := r.readStream(ctx, target, func(batch *pb.FeedBatch) bool {
+			if stopError = r.consume(decodeFeedBatch(batch)); stopError == nil {
+				stopError = r.client.getStopError(ctx)
 			}
-			return stopError == nil && c.getStopError(ctx) == nil
+			r.request.Cursor, hasBatch = batch.Cursor, true
+			return stopError == nil
 		})
-		if stopError == nil && !(err == io.EOF && hasBatch) {
-			stopError = c.getStopError(ctx)
-		}
 		if stopError != nil || (err == io.EOF && hasBatch) {
 			return stopError
 		}
-		switch message := status.Convert(err).Message(); status.Code(err) {
+		if err == errRedirected || r.client.getStopError(ctx) != nil {
+			continue
+		}
+		message := status.Convert(err).Message()
+		switch status.Code(err) {
 		case codes.OutOfRange:
 			return fmt.Errorf("%w: %s", ErrFeedOutOfRange, message)
 		case codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated:
 			return fmt.Errorf("%w: %s", ErrFeedRefused, message)
 		case codes.Canceled:
-			lastFailure = address + ": the server is silent"
-		default:
-			if err != io.EOF {
-				lastFailure = address + ": " + message
+			if message = "the server is silent"; hasBatch {
+				r.adaptBatchTimeout(r.batchTimeout)
 			}
 		}
+		if hasBatch {
+			lastStreamTime = time.Now()
+		}
+		if time.Since(lastStreamTime) >= r.client.options.Timeout {
+			return fmt.Errorf("%w (%s: %s)", ErrFeedUnavailable, target.name, message)
+		}
 	}
+	return r.client.getStopError(ctx)
+}
+
+// takeTarget returns false at the end of each round over the nodes.
+func (r *feedReader) takeTarget(nodes []feedTarget) (feedTarget, bool) {
+	if len(r.archivers) > 0 {
+		name := r.archivers[0]
+		r.archivers = r.archivers[1:]
+		return feedTarget{name: name}, true
+	}
+	for _, node := range nodes {
+		if !r.askedNodes[node] {
+			r.askedNodes[node] = true
+			return node, true
+		}
+	}
+	r.askedNodes = map[feedTarget]bool{}
+	return feedTarget{}, false
+}
+
+func (r *feedReader) adaptBatchTimeout(wait time.Duration) {
+	r.batchTimeout = maxDuration(r.silenceTimeout, minDuration(batchTimeoutFactor*wait, maxTimeout))
 }
 
 func (c *Client) getStopError(ctx context.Context) error {
@@ -135,35 +193,49 @@ func (c *Client) getStopError(ctx context.Context) error {
 	}
 }
 
-// readFeedStream returns nil if handleBatch returns false, and io.EOF if the server ends the stream without an error.
-func (c *Client) readFeedStream(
-	ctx context.Context, address string, request *pb.FeedRequest, handleBatch func(*pb.FeedBatch) bool,
-) error {
+// readStream returns nil if handleBatch returns false, and io.EOF if the server ends the stream without an error.
+func (r *feedReader) readStream(ctx context.Context, target feedTarget, handleBatch func(*pb.FeedBatch) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silenceTimeout := maxBatchInterval + c.options.FailoverTimeout
-	timer := time.AfterFunc(silenceTimeout, cancel)
+	// The first batch is always small.
+	timer := time.AfterFunc(r.silenceTimeout, cancel)
 	defer timer.Stop()
+	address := target.name
+	if _, port, _ := net.SplitHostPort(target.name); target.address != "" {
+		address = net.JoinHostPort(target.address, port)
+	}
 	// The default dialer would use a proxy of the environment.
 	dialDirectly := func(ctx context.Context, _ string) (net.Conn, error) {
 		return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	}
-	channel, err := c.dialChannel(ctx, address, dialDirectly)
+	channel, err := r.client.dialChannel(ctx, target.name, dialDirectly)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
-	call, err := pb.NewFeedClient(channel).ReadFeed(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-	for err == nil {
-		var batch *pb.FeedBatch
-		batch, err = call.Recv()
+	call, err := pb.NewFeedClient(channel).ReadFeed(ctx, r.request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	if err != nil {
+		return err
+	}
+	for {
+		waitStart := time.Now()
+		batch, err := call.Recv()
 		timer.Stop()
-		if err == nil && !handleBatch(batch) {
+		if err != nil {
+			return err
+		}
+		if len(batch.ServerAddresses) > 0 {
+			r.archivers = append(batch.ServerAddresses, r.archivers...)
+			return errRedirected
+		}
+		if !bytes.Equal(batch.Cursor, r.request.Cursor) {
+			r.adaptBatchTimeout(time.Since(waitStart))
+		}
+		if !handleBatch(batch) {
 			return nil
 		}
-		timer.Reset(silenceTimeout)
+		timer.Reset(r.batchTimeout)
 	}
-	return err
 }
 
 func decodeFeedBatch(batch *pb.FeedBatch) FeedBatch {

@@ -39,7 +39,7 @@ type ItemSum struct {
 // PinSnapshot pins a snapshot with everything that was confirmed before the call. The caller must close it.
 func (c *Client) PinSnapshot(ctx context.Context) (*Snapshot, error) {
 	r := c.startSnapshotRequest(ctx, &pb.ReadOptions{Mode: pb.ReadOptions_FRESH})
-	answer, err := c.awaitAnswer(ctx, r, &requestOptions{})
+	answer, err := c.awaitSnapshot(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +112,15 @@ func (c *Client) startSnapshotRequest(ctx context.Context, readOptions *pb.ReadO
 	return r
 }
 
+// awaitSnapshot returns an error for any other outcome, whose answer would otherwise count as an empty last page.
+func (c *Client) awaitSnapshot(ctx context.Context, r *request) (*pb.Answer, error) {
+	answer, err := c.awaitAnswer(ctx, r, &requestOptions{})
+	if err == nil && answer.Outcome != pb.Outcome_SNAPSHOT {
+		return nil, r.makeInterruptionError("a snapshot read has the outcome "+answer.Outcome.String(), nil)
+	}
+	return answer, err
+}
+
 func (s *Snapshot) startRead(ctx context.Context, query *pb.PageQuery) *request {
 	return s.client.startSnapshotRequest(ctx, &pb.ReadOptions{Mode: pb.ReadOptions_PINNED, Token: s.Token(), Page: query})
 }
@@ -157,7 +166,7 @@ func (s *Snapshot) visitPages(
 			reads = append(reads, startPageRead(nextShard, nil))
 		}
 		read := reads[0]
-		answer, err := s.client.awaitAnswer(ctx, read.request, &requestOptions{})
+		answer, err := s.client.awaitSnapshot(ctx, read.request)
 		if err != nil {
 			return err
 		}

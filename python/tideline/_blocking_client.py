@@ -17,7 +17,7 @@ from ._dispatcher import Dispatcher
 from ._feed import FeedBatch, FeedOptions
 from ._interactive import Attempt, InteractiveTransaction, run_without_loop
 from ._options import ClientOptions, IdScope
-from ._process import check_grpc_usable, is_grpc_usable
+from ._process import check_grpc_usable, is_grpc_usable, record_closing_thread
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission, run_callback
 from ._result import Result, SnapshotResult
 from ._snapshot import PinnedSnapshot, make_snapshot_submission
@@ -25,9 +25,11 @@ from ._transaction import Bytes, Transaction, make_look_up
 
 T = TypeVar("T")
 
-# grpcio ends a blocked write within 10 s. The client's thread takes longer only if a callback blocks, or if a
-# signal handler that calls close has interrupted the holder of a lock. It then completes the close later.
+# The client's thread takes this long only if a callback blocks, or if a signal handler that calls close has
+# interrupted the holder of a lock. It then completes the close later.
 _CLOSE_TIMEOUT = 15
+# grpcio cannot cancel a write that waits for TCP, and ends it within 10 s. close waits for it this long.
+_WRITE_CLOSE_TIMEOUT = 0.5
 
 
 class _RequestFuture(Future[Any]):
@@ -84,7 +86,11 @@ class Client:
         # The loop is closed if this is not the first call.
         with contextlib.suppress(RuntimeError):
             self._loop.call_soon_threadsafe(self._close_event.set)
-        self._thread.join(_CLOSE_TIMEOUT)
+        deadline = time.monotonic() + _CLOSE_TIMEOUT
+        while self._thread.is_alive() and time.monotonic() < deadline:
+            self._thread.join(_WRITE_CLOSE_TIMEOUT)
+            if self._dispatcher.is_close_blocked():
+                return record_closing_thread(self._thread)
 
     def execute(
         self,
@@ -181,7 +187,7 @@ class Client:
     def read_feed(self, options: FeedOptions = FeedOptions()) -> Generator[FeedBatch, None, None]:
         """Iterate over the batches of the change feed. See AsyncClient.read_feed."""
         self._check_may_block()
-        return self._dispatcher.make_feed_reader(options).iterate_batches()
+        return self._dispatcher.make_feed_reader(options).iterate_batches(self._loop)
 
     def look_up(self, partition: Bytes, request_id: Bytes, *, timeout: float | None = None) -> Result[None]:
         """Return the stored result of `request_id`, or Unknown if there is none yet."""

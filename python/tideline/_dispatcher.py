@@ -4,18 +4,21 @@ It holds the retry rule of docs/applications/retries.md, for both the blocking a
 """
 
 import asyncio
+import contextlib
 import math
 import time
+import weakref
 from collections import OrderedDict
 from collections.abc import Sequence
 
 from ._budget import PendingBudget, ResendPacer
 from ._endpoints import Endpoint, EndpointSet
 from ._feed import FeedOptions, FeedReader
+from ._node_directory import FeedTargets
 from ._options import ClientOptions, convert_seconds
 from ._probe import MIN_PROBE_TAG
 from ._process import check_grpc_usable, record_client_close
-from ._request import Request, RequestKind, draw_backoff, run_callback
+from ._request import DENIAL_MESSAGE_PREFIX, Request, RequestKind, draw_backoff, run_callback
 from ._result import AbortReason, Cause, Invalid, Result, SnapshotRead
 from .v1 import tideline_pb2 as proto
 
@@ -30,21 +33,22 @@ _PINNED_KINDS = (RequestKind.PINNED_READ, RequestKind.PIN_RENEWAL)
 
 
 class Dispatcher:
-    """All methods but the constructor, make_feed_reader and get_deadline run on the event loop."""
+    """It runs on the event loop, except __init__, make_feed_reader, get_deadline and is_close_blocked."""
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
         self.budget = PendingBudget(options)
         self._options = options
         self._resend_pacer = ResendPacer(options.resend_budget)
         self._endpoints = EndpointSet(addresses, options, self)
-        self._feed_endpoints = [addresses] if isinstance(addresses, str) else list(addresses)
+        # It has weak references, because a WeakSet cannot be copied while another thread adds to it.
+        self._feed_readers: set[weakref.ref[FeedReader]] = set()
         self._active_requests: set[Request] = set()
         self._queued_requests: OrderedDict[Request, None] = OrderedDict()
         self._is_send_scheduled = False
         self._last_tag = 0
         # Among all final answers. Later writes are stamped above it.
         self._highest_token = b""
-        self._is_closed = False
+        self._is_closed = self._has_ended_requests = False
         # There is no timer per request: all requests are scanned when the earliest deadline may have passed.
         self._expiry_time = math.inf
         self._expiry_timer: asyncio.TimerHandle | None = None
@@ -55,7 +59,19 @@ class Dispatcher:
             raise RuntimeError("the client is closed")
 
     def make_feed_reader(self, options: FeedOptions) -> FeedReader:
-        return FeedReader(self._feed_endpoints, self._options, options, self._check_open)
+        def check_endpoints() -> None:
+            if not self._is_closed:
+                self._endpoints.check_endpoints()
+
+        def list_targets(loop: asyncio.AbstractEventLoop) -> FeedTargets:
+            # The client may have closed its loop meanwhile.
+            with contextlib.suppress(RuntimeError):
+                loop.call_soon_threadsafe(check_endpoints)
+            return self._endpoints.list_feed_targets()
+
+        reader = FeedReader(list_targets, self._options, options, self._check_open)
+        self._feed_readers.add(weakref.ref(reader, self._feed_readers.discard))
+        return reader
 
     def get_deadline(self, timeout: float | None) -> float:
         """Every request starts here. Raise RuntimeError if the client can take no more."""
@@ -81,12 +97,20 @@ class Dispatcher:
     async def close_dispatcher(self) -> None:
         self._is_closed = True
         self._schedule_expiry(math.inf)
+        for reference in self._feed_readers.copy():
+            if (reader := reference()) is not None:
+                reader.close_stream()
         for request in list(self._active_requests):
             self._end_unsettled(request, "the client was closed")
+        self._has_ended_requests = True
         await self._endpoints.close_streams()
         # The callback that has resumed this task still refers to gRPC objects, which a fork must not inherit.
         await asyncio.sleep(0)
         record_client_close()
+
+    def is_close_blocked(self) -> bool:
+        """Return whether close_dispatcher has ended all requests, and waits for a write."""
+        return self._has_ended_requests and self._endpoints.is_writing()
 
     def has_requests(self) -> bool:
         return bool(self._active_requests)
@@ -250,7 +274,7 @@ class Dispatcher:
             self._end_request(request, request.decode_expiry(answer))
         elif outcome == proto.DENIED:
             if request.has_writes and request.counts.abort_count + 1 < request.counts.send_count:
-                message = f"not authorized: {answer.error_message}"
+                message = DENIAL_MESSAGE_PREFIX + answer.error_message
                 return self._end_request(request, request.make_unknown(message))
             self._end_denied_request(request, answer.error_message)
         elif outcome == proto.INVALID:
@@ -296,9 +320,9 @@ class Dispatcher:
 
     def _end_denied_request(self, request: Request, message: str) -> None:
         if request.is_sole_sender:
-            return self._end_invalid(request, message)
+            return self._end_invalid(request, DENIAL_MESSAGE_PREFIX + message)
         # Another call with the caller's request id may have committed.
-        self._end_request(request, request.make_unknown(f"not authorized: {message}"))
+        self._end_request(request, request.make_unknown(DENIAL_MESSAGE_PREFIX + message))
 
     def _end_invalid(self, request: Request, message: str) -> None:
         self._end_request(

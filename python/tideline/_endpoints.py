@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
-from ._node_directory import NodeAddress, NodeDirectory
+from ._node_directory import FeedTargets, NodeAddress, NodeDirectory
 from ._options import ClientOptions
 from ._probe import ProbeLatency, encode_probes
 from ._request import Request
@@ -109,7 +109,7 @@ class Listener(Protocol):
 
 
 class EndpointSet:
-    """All methods but the constructor run on the event loop."""
+    """All methods but the constructor, list_feed_targets and is_writing run on the event loop."""
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions, listener: Listener) -> None:
         self._directory = NodeDirectory(addresses, options)
@@ -132,13 +132,25 @@ class EndpointSet:
         # so many clients of a stopped cluster would starve it.
         self._is_idle = True
         self._update_timer: asyncio.TimerHandle | None = None
-        self._stream_tasks: set[asyncio.Task[None]] = set()
+        self._streams_by_task: dict[asyncio.Task[None], Stream] = {}
 
     def start_updates(self) -> None:
         """Call it for each new request."""
         self._last_request_time = time.monotonic()
         if self._is_idle:
             self._update_endpoints()
+
+    def list_feed_targets(self) -> FeedTargets:
+        return FeedTargets(self._directory.cluster_id, [self.current.address, *self._addresses])
+
+    def check_endpoints(self) -> None:
+        """Make a later list_feed_targets name all nodes, and a working one first."""
+        now = time.monotonic()
+        self._directory.start_resolution(now)
+        # Without an id, a node of another cluster could answer first.
+        if self._directory.cluster_id:
+            self._probe_all_until = now + self._failover_timeout
+        self.start_updates()
 
     def record_request_latency(self, send_time: float, now: float) -> None:
         if now - send_time >= self._probe_interval:
@@ -155,6 +167,9 @@ class EndpointSet:
         ]
         return random.choice(others) if others else None
 
+    def is_writing(self) -> bool:
+        return any(stream.is_writing() for stream in self._streams_by_task.copy().values())
+
     async def close_streams(self) -> None:
         if self._update_timer is not None:
             self._update_timer.cancel()
@@ -162,7 +177,7 @@ class EndpointSet:
             if endpoint.stream is not None:
                 endpoint.stream.cancel_call()
                 endpoint.stream = None
-        await asyncio.gather(*self._stream_tasks, return_exceptions=True)
+        await asyncio.gather(*self._streams_by_task, return_exceptions=True)
 
     def _assign_addresses(self) -> None:
         if (addresses := self._directory.list_addresses()) == self._addresses:
@@ -335,8 +350,8 @@ class EndpointSet:
             partial(self._handle_answers, endpoint),
             partial(self._handle_stream_end, endpoint),
         )
-        self._stream_tasks.add(endpoint.stream.task)
-        endpoint.stream.task.add_done_callback(self._stream_tasks.discard)
+        self._streams_by_task[endpoint.stream.task] = endpoint.stream
+        endpoint.stream.task.add_done_callback(self._streams_by_task.pop)
         endpoint.connect_time = endpoint.next_probe_time = now
         endpoint.setup_duration = 0.0
         endpoint.expect_answer()

@@ -5,15 +5,15 @@ import enum
 import threading
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Generator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Generator, Iterator
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import grpc
 
-from ._node_directory import NodeAddress
+from ._node_directory import FeedTargets, NodeAddress
 from ._options import ClientOptions
-from ._process import check_grpc_usable, record_client_close, record_grpc_object
+from ._process import is_grpc_usable, record_client_close, record_grpc_object
 from ._result import Value
 from ._stream import ChannelFactory
 from ._transaction import Bytes
@@ -22,6 +22,9 @@ from .v1 import feed_pb2 as proto
 
 # A stream is replaced if it has no batch for this long plus the failover timeout.
 _MAX_BATCH_INTERVAL = 4
+# A large batch on a slow link cannot be told from silence, so the next stream waits this many times as long.
+_BATCH_TIMEOUT_FACTOR = 4
+_MAX_BATCH_TIMEOUT = 86_400
 _RETRY_DELAY = 0.2
 
 
@@ -115,14 +118,17 @@ class FeedReader:
 
     def __init__(
         self,
-        endpoints: Sequence[str],
+        list_targets: Callable[[asyncio.AbstractEventLoop], FeedTargets],
         client_options: ClientOptions,
         options: FeedOptions,
         check_open: Callable[[], None],
     ) -> None:
         check_open()
-        self._endpoints = endpoints
-        self._client_options = client_options
+        self._start_wall_time_us, self._start_time = time.time_ns() // 1000, time.monotonic()
+        self._list_targets = list_targets
+        self._timeout = client_options.timeout
+        self._silence_timeout = min(_MAX_BATCH_INTERVAL + client_options.failover_timeout, _MAX_BATCH_TIMEOUT)
+        self._batch_timeout = self._silence_timeout
         self._check_open = check_open
         self._channel_factory = ChannelFactory(client_options.tls)
         self._request = proto.FeedRequest(
@@ -134,66 +140,98 @@ class FeedReader:
             partition_prefix=encode_text(options.partition_prefix),
             consumer_index=options.consumer_index,
             consumer_count=options.consumer_count,
-            cluster_id=client_options.cluster_id,
         )
-        self._call: Any = None
+        # Those that a node has named, and that have not been tried since.
+        self._archivers: deque[str] = deque()
+        self._channel: grpc.Channel | None = None
         self._is_cancelled = False
 
-    def iterate_batches(self) -> Generator[FeedBatch, None, None]:
-        addresses = deque(self._endpoints)
-        last_batch_time, last_failure = time.monotonic(), ""
-        while not self._is_cancelled:
-            if not addresses:
-                if time.monotonic() - last_batch_time >= self._client_options.timeout:
-                    raise FeedError(f"the change feed is unavailable ({last_failure})")
-                time.sleep(_RETRY_DELAY)
-                addresses.extend(self._endpoints)
-            self._check_open()
-            address, has_batch = addresses.popleft(), False
+    def iterate_batches(self, loop: asyncio.AbstractEventLoop) -> Generator[FeedBatch, None, None]:
+        """`loop` runs the client's dispatcher."""
+        deadline = time.monotonic() + self._timeout
+        for address in self._iterate_addresses(loop):
+            has_batch, failure = False, ""
             try:
-                with self._channel_factory.open_feed_channel(NodeAddress(address)) as channel:
-                    for batch in self._read_stream(channel):
-                        addresses.extendleft(reversed(batch.server_addresses))
-                        if not batch.server_addresses:
-                            yield _decode_batch(batch)
-                            self._check_open()
-                            self._request.cursor, last_batch_time, has_batch = (
-                                batch.cursor,
-                                time.monotonic(),
-                                True,
-                            )
+                for batch in self._read_stream(address):
+                    yield _decode_batch(batch)
+                    self._check_open()
+                    self._request.cursor, has_batch = batch.cursor, True
                 if has_batch:
                     return
+                if self._archivers:
+                    continue
             except grpc.RpcError as error:
+                self._check_open()
                 if error.code() in _PERMANENT_KINDS:
                     raise FeedError(error.details(), _PERMANENT_KINDS[error.code()]) from None
                 is_silent = error.code() == grpc.StatusCode.CANCELLED
-                last_failure = f"{address}: {'the server is silent' if is_silent else error.details()}"
+                if is_silent and has_batch:
+                    self._adapt_batch_timeout(self._batch_timeout)
+                failure = "the server is silent" if is_silent else error.details()
             finally:
-                self._call = None
-                record_client_close()
+                self.close_stream()
+            if has_batch:
+                deadline = time.monotonic() + self._timeout
+            if time.monotonic() >= deadline:
+                raise FeedError(f"the change feed is unavailable ({address.target}: {failure})")
 
-    async def iterate_batches_async(self) -> AsyncGenerator[FeedBatch, None]:
+    async def iterate_batches_async(
+        self, bind_loop: Callable[[], asyncio.AbstractEventLoop]
+    ) -> AsyncGenerator[FeedBatch, None]:
         """A thread reads and decodes each batch, which would otherwise stall the event loop."""
-        batches = self.iterate_batches()
+        batches = self.iterate_batches(bind_loop())
         try:
             while (batch := await asyncio.to_thread(lambda: next(batches, None))) is not None:
                 yield batch
         finally:
             self._is_cancelled = True
-            if (call := self._call) is not None:
-                call.cancel()
+            self.close_stream()
 
-    def _read_stream(self, channel: grpc.Channel) -> Iterator[proto.FeedBatch]:
-        check_grpc_usable()
+    def close_stream(self) -> None:
+        """Any thread may call it."""
+        channel, self._channel = self._channel, None
+        # While the interpreter exits, close would wait for a thread of grpcio that no longer runs.
+        if channel is not None and is_grpc_usable():
+            channel.close()
+            record_client_close()
+
+    def _iterate_addresses(self, loop: asyncio.AbstractEventLoop) -> Iterator[NodeAddress]:
+        """Yield the address of each attempt, after updating the request for it."""
+        asked_nodes: set[NodeAddress] = set()
+        request = self._request
+        while not self._is_cancelled:
+            self._check_open()
+            cluster_id, nodes = self._list_targets(loop)
+            request.cluster_id = cluster_id or ""
+            has_start = request.cursor or request.from_oldest
+            request.start_time = 0 if has_start else self._start_wall_time_us
+            request.start_age_ms = 0 if has_start else int((time.monotonic() - self._start_time) * 1000)
+            if self._archivers:
+                yield NodeAddress(self._archivers.popleft())
+            elif node := next((node for node in nodes if node not in asked_nodes), None):
+                asked_nodes.add(node)
+                yield node
+            else:
+                asked_nodes.clear()
+                time.sleep(_RETRY_DELAY)
+
+    def _adapt_batch_timeout(self, wait: float) -> None:
+        timeout = min(_BATCH_TIMEOUT_FACTOR * wait, _MAX_BATCH_TIMEOUT)
+        self._batch_timeout = max(self._silence_timeout, timeout)
+
+    def _read_stream(self, address: NodeAddress) -> Iterator[proto.FeedBatch]:
+        channel = self._channel_factory.open_feed_channel(address)
         method = channel.unary_stream(
             "/tideline.v1.Feed/ReadFeed", proto.FeedRequest.SerializeToString, proto.FeedBatch.FromString
         )
-        call = self._call = method(self._request)
+        call = method(self._request)
         record_grpc_object(channel)
         record_grpc_object(call)
+        self._channel = channel
+        # The first batch is always small.
+        timeout = self._silence_timeout
         while True:
-            timer = threading.Timer(_MAX_BATCH_INTERVAL + self._client_options.failover_timeout, call.cancel)
+            timer, wait_start = threading.Timer(timeout, call.cancel), time.monotonic()
             timer.start()
             try:
                 batch = next(call, None)
@@ -201,4 +239,9 @@ class FeedReader:
                 timer.cancel()
             if batch is None:
                 return
+            if batch.server_addresses:
+                return self._archivers.extendleft(reversed(batch.server_addresses))
+            if batch.cursor != self._request.cursor:
+                self._adapt_batch_timeout(time.monotonic() - wait_start)
             yield batch
+            timeout = self._batch_timeout

@@ -30,6 +30,14 @@ class NodeAddress(NamedTuple):
     is_discovered: bool = False
 
 
+class FeedTargets(NamedTuple):
+    """What the change feed needs to find an archiver."""
+
+    cluster_id: str | None
+    # That of the current endpoint is first.
+    addresses: list[NodeAddress]
+
+
 def _is_host_and_port(address: str) -> bool:
     match = re.fullmatch(r".+:([0-9]+)", address)
     return match is not None and int(match[1]) <= 0xFFFF
@@ -57,7 +65,7 @@ class NodeDirectory:
         # Different clients select different nodes of a site.
         self._node_offset = random.getrandbits(31)
         # That of the options, or of the first node that has answered, and the site of that node.
-        self._cluster_id = options.cluster_id
+        self.cluster_id = options.cluster_id
         self._nearest_site = ""
         self._discovered_targets: list[str] = []
         # The resolver's thread replaces its values.
@@ -68,9 +76,9 @@ class NodeDirectory:
     def accept_description(self, description: proto.ClusterDescription) -> None:
         """Adopt the nodes of `description`, or raise ClusterIdError."""
         cluster_id = description.cluster_id
-        self._cluster_id = self._cluster_id or cluster_id
-        if cluster_id != self._cluster_id:
-            raise ClusterIdError(f"the node belongs to cluster {cluster_id}, not {self._cluster_id}")
+        self.cluster_id = self.cluster_id or cluster_id
+        if cluster_id != self.cluster_id:
+            raise ClusterIdError(f"the node belongs to cluster {cluster_id}, not {self.cluster_id}")
         if not self._discovers_nodes:
             return
         targets_by_site: dict[str, list[str]] = {}

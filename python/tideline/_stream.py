@@ -132,6 +132,9 @@ class Stream:
     def is_writable(self) -> bool:
         return self.is_open and self._write_task is None
 
+    def is_writing(self) -> bool:
+        return self._write_task is not None
+
     def write_batch(self, batch: bytes) -> None:
         """Send an encoded ExecuteBatch. The stream must be writable."""
         self._write_task = asyncio.create_task(self._write_batch(batch))

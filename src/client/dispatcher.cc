@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "base/prefetch.h"
+#include "client/completion_flag.h"
 #include "rpc/empty_polls.h"
 
 namespace tideline::client {
@@ -96,6 +97,17 @@ bool Dispatcher::permit_submission() {
 void Dispatcher::schedule_task(Clock::time_point time, std::function<void()> task) {
   tasks_.add_task(time, std::move(task));
   pool_.interrupt_wait();
+}
+
+FeedTargets Dispatcher::list_feed_targets() {
+  FeedTargets targets;
+  CompletionFlag flag;
+  schedule_task(Clock::now(), [&] {
+    targets = tracker_.get_endpoints().list_feed_targets(Clock::now());
+    flag.mark_complete();
+  });
+  flag.wait_until_complete();
+  return targets;
 }
 
 void Dispatcher::check_may_block(std::string_view name) const {

@@ -30,6 +30,8 @@ class Dispatcher {
   // would otherwise keep the shutdown from ending.
   bool permit_submission();
   void schedule_task(Clock::time_point time, std::function<void()> task);
+  // Waits for the dispatcher's thread. See EndpointSet::list_feed_targets.
+  FeedTargets list_feed_targets();
   // Throws std::logic_error on the dispatcher's thread, where the blocking call `name` would deadlock.
   void check_may_block(std::string_view name) const;
 

@@ -290,6 +290,15 @@ std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
   return std::nullopt;
 }
 
+FeedTargets EndpointSet::list_feed_targets(Clock::time_point now) {
+  directory_.start_resolution(now);
+  FeedTargets targets{directory_.get_cluster_id(), {endpoints_[current_index_].address}};
+  // Without an id, a node of another cluster could answer first.
+  if (!targets.cluster_id.empty()) probe_all_until_ = now + failover_timeout_;
+  for (const int index : candidates_) targets.addresses.push_back(endpoints_[index].address);
+  return targets;
+}
+
 bool EndpointSet::can_send(int index) const {
   return is_writable(index) && endpoints_[index].send_bytes < kMaxSendBytes;
 }

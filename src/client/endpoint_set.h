@@ -60,6 +60,8 @@ class EndpointSet {
   int choose_endpoint(std::string_view operations, Clock::time_point now);
   // Returns the index of a random other endpoint that is writable, if there is one, and probes them all.
   std::optional<int> find_alternative(Clock::time_point now);
+  // It also starts a check of the endpoints, so that a later call names a working one first.
+  FeedTargets list_feed_targets(Clock::time_point now);
   // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
   bool can_send(int index) const;
   // Like can_send, but without the limit on the bytes that await an answer.

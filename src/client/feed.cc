@@ -4,25 +4,24 @@
 
 #include "client/dispatcher.h"
 #include "client/stream.h"
-#include "rpc/channel_target.h"
 #include "tideline/client.h"
 #include "tideline/v1/feed.grpc.pb.h"
 
 namespace tideline::client {
 namespace {
 
-using SteadyClock = std::chrono::steady_clock;
-
 // A stream is replaced if it has no batch for this long plus the failover timeout.
 constexpr std::chrono::seconds kMaxBatchInterval(4);
+// A large batch on a slow link cannot be told from silence, so the next stream waits this many times as long.
+constexpr int kBatchTimeoutFactor = 4;
+constexpr Clock::duration kMaxBatchTimeout = std::chrono::days(1);
 constexpr std::chrono::milliseconds kRetryDelay(200);
 
 // One call of ReadFeed, whose reads have a timeout.
 class FeedCall {
  public:
-  FeedCall(const std::string& address, const ChannelSettings& settings, const v1::FeedRequest& request)
-      : stub_(grpc::CreateCustomChannel(make_channel_target(address), settings.credentials,
-                                        settings.arguments)),
+  FeedCall(const NodeAddress& address, const ChannelSettings& settings, const v1::FeedRequest& request)
+      : stub_(open_channel(address, settings)),
         reader_(stub_.AsyncReadFeed(&context_, request, &queue_, this)) {}
   ~FeedCall() {
     context_.TryCancel();
@@ -30,13 +29,13 @@ class FeedCall {
   }
 
   // Returns false if the stream has ended or is silent.
-  bool read_batch(v1::FeedBatch& batch, std::chrono::milliseconds timeout) {
+  bool read_batch(v1::FeedBatch& batch, Clock::duration timeout) {
     if (!std::exchange(is_started_, true) && !wait_for_operation(timeout)) return false;
     reader_->Read(&batch, this);
     return wait_for_operation(timeout);
   }
 
-  grpc::Status finish_call(std::chrono::milliseconds timeout) {
+  grpc::Status finish_call(Clock::duration timeout) {
     grpc::Status status;
     reader_->Finish(&status, this);
     wait_for_operation(timeout);
@@ -45,7 +44,7 @@ class FeedCall {
   }
 
  private:
-  bool wait_for_operation(std::chrono::milliseconds timeout) {
+  bool wait_for_operation(Clock::duration timeout) {
     void* tag = nullptr;
     bool is_ok = false;
     if (queue_.AsyncNext(&tag, &is_ok, std::chrono::system_clock::now() + timeout) ==
@@ -105,7 +104,7 @@ class BatchConverter {
   std::vector<FeedTransaction> transactions_;
 };
 
-v1::FeedRequest make_request(const FeedOptions& options, const std::string& cluster_id) {
+v1::FeedRequest make_request(const FeedOptions& options) {
   v1::FeedRequest request;
   request.set_cursor(options.cursor);
   request.set_from_oldest(options.from_oldest);
@@ -115,7 +114,6 @@ v1::FeedRequest make_request(const FeedOptions& options, const std::string& clus
   request.set_partition_prefix(options.partition_prefix);
   request.set_consumer_index(options.consumer_index);
   request.set_consumer_count(options.consumer_count);
-  request.set_cluster_id(cluster_id);
   return request;
 }
 
@@ -125,6 +123,98 @@ void throw_if_permanent(const grpc::Status& status) {
   if (code == grpc::INVALID_ARGUMENT || code == grpc::PERMISSION_DENIED || code == grpc::UNAUTHENTICATED)
     throw FeedError(FeedError::Kind::kRefused, status.error_message());
 }
+
+// One call of Client::read_feed.
+class FeedReader {
+ public:
+  FeedReader(Dispatcher& dispatcher, const ClientOptions& client_options, const FeedOptions& options,
+             const std::function<bool(const FeedBatch&)>& consume)
+      : dispatcher_(dispatcher),
+        consume_(consume),
+        settings_(make_channel_settings(client_options.tls, /*max_response_bytes=*/-1)),
+        timeout_(client_options.timeout),
+        silence_timeout_(kMaxBatchInterval + std::min<std::chrono::milliseconds>(
+                                                 client_options.failover_timeout, std::chrono::days(1))),
+        request_(make_request(options)) {}
+
+  void read_batches() {
+    while (true) {
+      const FeedTargets targets = dispatcher_.list_feed_targets();
+      request_.set_cluster_id(targets.cluster_id);
+      const bool has_start = !request_.cursor().empty() || request_.from_oldest();
+      request_.set_start_time(has_start ? 0
+                                        : start_wall_time_.time_since_epoch() / std::chrono::microseconds(1));
+      request_.set_start_age_ms(has_start ? 0 : (Clock::now() - start_time_) / std::chrono::milliseconds(1));
+      const std::optional<NodeAddress> address = take_address(targets.addresses);
+      if (!address) std::this_thread::sleep_for(kRetryDelay);
+      if (address && read_stream(*address)) return;
+    }
+  }
+
+ private:
+  // Returns nothing at the end of each round over the nodes.
+  std::optional<NodeAddress> take_address(const std::vector<NodeAddress>& nodes) {
+    if (!archivers_.empty()) {
+      NodeAddress address{std::move(archivers_.front())};
+      archivers_.pop_front();
+      return address;
+    }
+    for (const NodeAddress& node : nodes) {
+      if (std::ranges::count(asked_nodes_, node) == 0) return asked_nodes_.emplace_back(node);
+    }
+    asked_nodes_.clear();
+    return std::nullopt;
+  }
+
+  // Returns true if the feed has ended.
+  bool read_stream(const NodeAddress& address) {
+    FeedCall call(address, settings_, request_);
+    bool has_batch = false;
+    // The first batch is always small.
+    for (Clock::time_point wait_start = Clock::now();
+         call.read_batch(message_, has_batch ? batch_timeout_ : silence_timeout_);
+         wait_start = Clock::now()) {
+      if (const auto& addresses = message_.server_addresses(); !addresses.empty()) {
+        archivers_.insert(archivers_.begin(), addresses.begin(), addresses.end());
+        return false;
+      }
+      if (message_.cursor() != request_.cursor()) adapt_batch_timeout(Clock::now() - wait_start);
+      if (!consume_(converter_.convert_batch(message_))) return true;
+      request_.set_cursor(message_.cursor());
+      has_batch = true;
+    }
+    const grpc::Status status = call.finish_call(silence_timeout_);
+    if (has_batch) {
+      if (status.ok()) return true;
+      if (status.error_code() == grpc::DEADLINE_EXCEEDED) adapt_batch_timeout(batch_timeout_);
+      deadline_ = get_deadline(timeout_);
+    }
+    throw_if_permanent(status);
+    if (Clock::now() < deadline_) return false;
+    throw FeedError(FeedError::Kind::kUnavailable, "the change feed is unavailable (" + address.target +
+                                                       ": " + status.error_message() + ")");
+  }
+
+  void adapt_batch_timeout(Clock::duration wait) {
+    batch_timeout_ = std::max(silence_timeout_, std::min(kBatchTimeoutFactor * wait, kMaxBatchTimeout));
+  }
+
+  const std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
+  const Clock::time_point start_time_ = Clock::now();
+  Dispatcher& dispatcher_;
+  const std::function<bool(const FeedBatch&)>& consume_;
+  const ChannelSettings settings_;
+  const std::chrono::milliseconds timeout_;
+  const Clock::duration silence_timeout_;
+  Clock::duration batch_timeout_ = silence_timeout_;
+  Clock::time_point deadline_ = get_deadline(timeout_);
+  v1::FeedRequest request_;
+  v1::FeedBatch message_;
+  BatchConverter converter_;
+  // Those that a node has named, and that have not been tried since.
+  std::deque<std::string> archivers_;
+  std::vector<NodeAddress> asked_nodes_;
+};
 
 }  // namespace
 
@@ -137,38 +227,7 @@ std::chrono::sys_time<std::chrono::microseconds> FeedTransaction::get_time() con
 void Client::read_feed(const FeedOptions& options,
                        const std::function<bool(const FeedBatch&)>& consume) const {
   dispatcher_->check_may_block("Client::read_feed");
-  const ChannelSettings settings = make_channel_settings(options_.tls, /*max_response_bytes=*/-1);
-  v1::FeedRequest request = make_request(options, options_.cluster_id);
-  v1::FeedBatch message;
-  BatchConverter converter;
-  std::deque<std::string> addresses(options_.endpoints.begin(), options_.endpoints.end());
-  const std::chrono::milliseconds silence_timeout = kMaxBatchInterval + options_.failover_timeout;
-  SteadyClock::time_point last_batch_time = SteadyClock::now();
-  std::string last_failure;
-  while (!addresses.empty() || SteadyClock::now() - last_batch_time < options_.timeout) {
-    if (addresses.empty()) {
-      std::this_thread::sleep_for(kRetryDelay);
-      addresses.assign(options_.endpoints.begin(), options_.endpoints.end());
-    }
-    const std::string address = std::move(addresses.front());
-    addresses.pop_front();
-    FeedCall call(address, settings, request);
-    bool has_batch = false;
-    while (call.read_batch(message, silence_timeout)) {
-      addresses.insert(addresses.begin(), message.server_addresses().begin(),
-                       message.server_addresses().end());
-      if (!message.server_addresses().empty()) continue;
-      if (!consume(converter.convert_batch(message))) return;
-      request.set_cursor(message.cursor());
-      last_batch_time = SteadyClock::now();
-      has_batch = true;
-    }
-    const grpc::Status status = call.finish_call(silence_timeout);
-    if (status.ok() && has_batch) return;
-    throw_if_permanent(status);
-    if (!status.ok()) last_failure = address + ": " + status.error_message();
-  }
-  throw FeedError(FeedError::Kind::kUnavailable, "the change feed is unavailable (" + last_failure + ")");
+  FeedReader(*dispatcher_, options_, options, consume).read_batches();
 }
 
 }  // namespace tideline::client

@@ -26,6 +26,14 @@ struct NodeAddress {
   bool operator==(const NodeAddress&) const = default;
 };
 
+// What the change feed needs to find an archiver.
+struct FeedTargets {
+  // Empty if it is not yet known.
+  std::string cluster_id;
+  // That of the current endpoint is first.
+  std::vector<NodeAddress> addresses;
+};
+
 class NodeDirectory {
  public:
   // Throws std::invalid_argument unless `options` has endpoints, all well-formed.
@@ -39,6 +47,8 @@ class NodeDirectory {
   // Returns all addresses if they have changed since the last call. The order of preference is: each
   // endpoint, followed by its addresses if it has several, and then the discovered nodes.
   std::optional<std::vector<NodeAddress>> take_changed_addresses();
+  // It is empty until the options or a node have named it.
+  const std::string& get_cluster_id() const { return cluster_id_; }
   // That of the last description. Its targets change only together with the addresses.
   const RouteTable& get_routes() const { return routes_; }
 

@@ -6,7 +6,6 @@
 #include <sstream>
 #include <stdexcept>
 
-#include "client/socket_options.h"
 #include "rpc/api_version.h"
 #include "rpc/channel_target.h"
 #include "rpc/message_buffer.h"
@@ -29,20 +28,21 @@ std::string read_pem_file(const std::string& path) {
   return contents.str();
 }
 
-std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const ChannelSettings& settings) {
+}  // namespace
+
+std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const ChannelSettings& settings,
+                                            std::shared_ptr<ChannelSocket> socket) {
   grpc::ChannelArguments arguments = settings.arguments;
+  add_socket_options(arguments, std::move(socket));
   // Without TLS, too, this sets the authority of the calls.
   if (!address.authority.empty() && !settings.has_server_name)
     arguments.SetSslTargetNameOverride(address.authority);
   return grpc::CreateCustomChannel(make_channel_target(address.target), settings.credentials, arguments);
 }
 
-}  // namespace
-
 ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls, int max_response_bytes) {
   ChannelSettings settings{grpc::InsecureChannelCredentials()};
   settings.arguments.SetMaxReceiveMessageSize(max_response_bytes);
-  add_socket_options(settings.arguments);
   // Each stream connects anew, without the reconnection backoff of an earlier one.
   settings.arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // Only the dispatcher resends, so that its count of sends is exact.
@@ -70,7 +70,7 @@ Stream::Stream(const NodeAddress& address, const ChannelSettings& settings, Node
       listener_(&listener),
       directory_(directory),
       queue_(queue),
-      stub_(open_channel(address, settings)) {
+      stub_(open_channel(address, settings, socket_)) {
   call_ = stub_.PrepareCall(&context_, "/tideline.v1.Tideline/ExecuteStream", &queue);
   call_->StartCall(begin_operation(start_completion_));
 }
@@ -91,6 +91,7 @@ void Stream::cancel_call() {
   is_open_ = false;
   context_.TryCancel();
   description_context_.TryCancel();
+  if (is_writing_) socket_->shut_down();
 }
 
 void* Stream::begin_operation(Completion& completion) {

@@ -10,6 +10,7 @@
 
 #include "client/answer_batch.h"
 #include "client/node_directory.h"
+#include "client/socket_options.h"
 #include "tideline/options.h"
 
 namespace tideline::client {
@@ -24,6 +25,8 @@ struct ChannelSettings {
 // Throws std::invalid_argument if a TLS file cannot be read.
 ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls,
                                       int max_response_bytes = 32 << 20);
+std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const ChannelSettings& settings,
+                                            std::shared_ptr<ChannelSocket> socket = nullptr);
 
 class Stream {
  public:
@@ -71,6 +74,7 @@ class Stream {
   Listener* listener_;
   NodeDirectory& directory_;
   grpc::CompletionQueue& queue_;
+  const std::shared_ptr<ChannelSocket> socket_ = std::make_shared<ChannelSocket>();
   grpc::GenericStub stub_;
   grpc::ClientContext description_context_;
   std::unique_ptr<grpc::GenericClientAsyncResponseReader> description_call_;

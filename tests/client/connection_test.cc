@@ -1,3 +1,4 @@
+#include "client/stream.h"
 #include "client/test_support.h"
 #include "support/tcp_sockets.h"
 
@@ -18,6 +19,31 @@ TEST(SocketOptionsTest, ConnectionsOfSuccessiveClientsDoNotUseBbr) {
     ASSERT_TRUE(client.execute(make_write()).is_committed());
     EXPECT_THAT(list_client_sockets(node), testing::ElementsAre(testing::AnyOf("cubic", "reno")));
   }
+}
+
+TEST(ChannelSocketTest, ShutdownEndsTheConnectionOfItsChannel) {
+  FakeNode node;
+  const auto socket = std::make_shared<ChannelSocket>();
+  v1::Tideline::Stub stub(open_channel({node.get_address()}, make_channel_settings({}), socket));
+  grpc::ClientContext context;
+  const auto stream = stub.ExecuteStream(&context);
+  ASSERT_TRUE(wait_until([&] { return node.get_stream_count() == 1; }));
+  socket->shut_down();
+  EXPECT_EQ(stream->Finish().error_code(), grpc::UNAVAILABLE);
+}
+
+TEST(ChannelSocketTest, ShutdownSparesALaterSocketWithTheSameDescriptor) {
+  std::array<int, 2> first_pair{};
+  std::array<int, 2> second_pair{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, first_pair.data()), 0);
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, second_pair.data()), 0);
+  ChannelSocket socket;
+  socket.assign_descriptor(first_pair[0]);
+  ASSERT_EQ(dup2(second_pair[0], first_pair[0]), first_pair[0]);
+  socket.shut_down();
+  EXPECT_EQ(send(second_pair[0], "x", 1, MSG_NOSIGNAL), 1);
+  for (const int descriptor : {first_pair[0], first_pair[1], second_pair[0], second_pair[1]})
+    close(descriptor);
 }
 
 TEST(ConnectionsPerNodeTest, EachRequestIsSentOnceOnOneOfTheConnections) {

@@ -40,6 +40,17 @@ def wait_until(condition):
         time.sleep(0.01)
 
 
+def make_resolver_environment(directory, hosts_text):
+    """Return the variables with which a driver resolves names by the hosts file `hosts_text`."""
+    (directory / "hosts").write_text(hosts_text)
+    return {
+        "LD_PRELOAD": "libnss_wrapper.so",
+        "NSS_WRAPPER_HOSTS": str(directory / "hosts"),
+        "GODEBUG": "netdns=cgo",
+        "GRPC_DNS_RESOLVER": "native",
+    }
+
+
 def encode_bytes(data):
     return (data.encode() if isinstance(data, str) else data).hex()
 

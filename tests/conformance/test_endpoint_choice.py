@@ -1,7 +1,7 @@
 """Failover among scripted nodes. A busy machine can cause further failovers, which these tests allow."""
 
 import pytest
-from driver import Driver, wait_until
+from driver import Driver, make_resolver_environment, wait_until
 from operations import DEPOSIT, GET_BALANCE
 from scripted_node import BROKEN_STREAM, COMMITTED, SNAPSHOT, UNAVAILABLE
 
@@ -171,13 +171,7 @@ def test_client_learns_the_other_nodes(client, start_node):
 def test_each_address_of_a_name_is_an_endpoint(installation, driver_command, start_node, tmp_path):
     nodes = [start_node(host="127.0.0.2")]
     nodes.append(start_node(host="127.0.0.3", port=nodes[0].port))
-    (tmp_path / "hosts").write_text("127.0.0.2 nodes.test\n127.0.0.3 nodes.test\n")
-    resolver_settings = {
-        "LD_PRELOAD": "libnss_wrapper.so",
-        "NSS_WRAPPER_HOSTS": str(tmp_path / "hosts"),
-        "GODEBUG": "netdns=cgo",
-        "GRPC_DNS_RESOLVER": "native",
-    }
+    resolver_settings = make_resolver_environment(tmp_path, "127.0.0.2 nodes.test\n127.0.0.3 nodes.test\n")
     with Driver(driver_command, installation.environment | resolver_settings) as client:
         client.connect(f"nodes.test:{nodes[0].port}", failover_timeout_ms=FAILOVER_TIMEOUT_MS)
         for isolated, serving in (nodes, reversed(nodes)):

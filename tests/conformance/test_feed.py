@@ -1,12 +1,14 @@
 """The change feed, from scripted servers and from a real cluster."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
+from driver import TIMEOUT_SECONDS, Driver, make_resolver_environment
 from local_cluster import run_cluster
-from operations import make_operation
+from operations import DEPOSIT, make_operation
 from test_tls import make_tls_options
 
 from tideline.v1 import feed_pb2 as proto
@@ -18,7 +20,7 @@ SILENCE = object()
 class ScriptedFeed:
     """Gives the elements of `script` to successive calls, and repeats the last.
 
-    An element is a list of batches, which may end with a status code or SILENCE.
+    An element is a list of batches, which may end with a status code or SILENCE. A function in it is called.
     """
 
     def __init__(self, *script):
@@ -28,8 +30,8 @@ class ScriptedFeed:
         method = grpc.unary_stream_rpc_method_handler(
             self._serve_stream, proto.FeedRequest.FromString, proto.FeedBatch.SerializeToString
         )
-        service = grpc.method_handlers_generic_handler("tideline.v1.Feed", {"ReadFeed": method})
-        self.server = grpc.server(ThreadPoolExecutor(4), [service], options=[("grpc.so_reuseport", 0)])
+        self.service = grpc.method_handlers_generic_handler("tideline.v1.Feed", {"ReadFeed": method})
+        self.server = grpc.server(ThreadPoolExecutor(4), [self.service], options=[("grpc.so_reuseport", 0)])
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
 
@@ -41,6 +43,8 @@ class ScriptedFeed:
                 self.cancellation.wait()
             elif isinstance(reply, grpc.StatusCode):
                 context.abort(reply, "scripted failure")
+            elif callable(reply):
+                reply()
             else:
                 yield reply
 
@@ -142,6 +146,70 @@ def test_a_consumer_that_stops_ends_its_stream(client, start_feed):
     result = client.read_feed(max_count=1)
     assert (result.outcome, result.token) == ("ok", b"1")
     assert archiver.cancellation.wait(120)
+
+
+def test_gives_up_at_its_timeout_although_archivers_remain(client, start_feed):
+    first, second = start_feed([SILENCE]), start_feed([SILENCE])
+    client.connect(start_feed(make_redirect(first, second)), timeout_ms=1000, failover_timeout_ms=100)
+    result = client.read_feed()
+    assert (result.outcome, second.requests) == ("unavailable", []) and "silent" in result.message
+
+
+def test_waits_longer_for_a_batch_that_is_slow_to_arrive(client, start_feed):
+    archiver = start_feed([proto.FeedBatch(cursor=b"0"), lambda: time.sleep(5), make_batch(b"1")])
+    client.connect(archiver, failover_timeout_ms=100)
+    result = client.read_feed(cursor=b"0")
+    assert (result.outcome, result.token) == ("ok", b"1")
+
+
+def test_a_very_long_failover_timeout_does_not_overflow(client, start_feed):
+    archiver = start_feed([lambda: time.sleep(0.2), make_batch(b"1")])
+    client.connect(archiver, failover_timeout_ms=30 * 86_400_000)
+    assert client.read_feed().outcome == "ok"
+
+
+def test_names_the_cluster_id_that_the_client_has_learned(client, start_feed, start_node):
+    archiver = start_feed([make_batch(b"1")])
+    client.connect(start_node(services=[start_feed(make_redirect(archiver)).service]))
+    client.commit(DEPOSIT)
+    assert client.read_feed().outcome == "ok"
+    assert archiver.requests[0].cluster_id == "payments"
+
+
+def test_asks_discovered_nodes(client, start_feed, start_node):
+    discovered = start_node(services=[start_feed([make_batch(b"1")]).service])
+    node = start_node(services=[start_feed([grpc.StatusCode.UNAVAILABLE]).service])
+    node.description.nodes.add(client_address=discovered.address)
+    client.connect(node)
+    assert client.read_feed().outcome == "ok"
+
+
+def test_asks_every_address_of_a_name(installation, driver_command, start_feed, start_node, tmp_path):
+    """The name has an underscore, as those of Docker Compose do."""
+    node = start_node(host="127.0.0.2", services=[start_feed([grpc.StatusCode.UNAVAILABLE]).service])
+    start_node(host="127.0.0.3", port=node.port, services=[start_feed([make_batch(b"1")]).service])
+    environment = make_resolver_environment(tmp_path, "127.0.0.2 all_nodes\n127.0.0.3 all_nodes\n")
+    with Driver(driver_command, installation.environment | environment) as client:
+        client.connect(f"all_nodes:{node.port}")
+        assert client.read_feed().outcome == "ok"
+        client.commit(DEPOSIT)
+
+
+def test_starts_at_the_call_although_an_archiver_answers_later(client, start_feed, tmp_path):
+    def commit_deposit(request_id):
+        # The clocks that stamp commits may differ a little from the client's.
+        time.sleep(0.5)
+        flags = ["--id", request_id, "--timeout", str(TIMEOUT_SECONDS)]
+        cluster.run_command("add", "ann", "balance", "1", *flags)
+        time.sleep(0.5)
+
+    with run_cluster(tmp_path, "--round-trip-scale", "0.2", "--archive", tmp_path / "archive") as cluster:
+        redirect = proto.FeedBatch(server_addresses=cluster.endpoints)
+        client.connect(start_feed([lambda: commit_deposit("after"), redirect]))
+        commit_deposit("before")
+        result = client.read_feed(until_present=True)
+        assert [request_id for _, request_id, _, _ in result.transactions] == [b"after"]
+        client.close()
 
 
 def test_reads_a_real_cluster_with_tls(client, tmp_path):

@@ -214,6 +214,17 @@ def test_denied_send_is_invalid_only_if_no_send_can_commit(client, start_node):
     assert len(node.sends) == 4
 
 
+def test_resend_with_equal_operands_is_a_duplicate(client, start_node, request):
+    """A resend through another library is a duplicate only if all keep the order of the operands."""
+    if request.config.getoption("library") == "python":
+        request.applymarker(pytest.mark.xfail(reason="bug 253: 5 == x is sent as x == 5", strict=True))
+    node = start_node()
+    client.connect(node)
+    guarded = make_operation("delete", "ann", "hold", guard=("equal", 5, ("read", 0)))
+    client.commit(make_operation("read", "ann", "limit"), guarded)
+    assert node.sends[0].operations[1].guard == proto.Expression(equal=[dict(constant=5), dict(result_of=0)])
+
+
 def test_oversized_request_is_invalid_without_a_send(client, start_node):
     node = start_node()
     client.connect(node)
@@ -335,3 +346,14 @@ def test_pass_over_an_expired_snapshot_fails(client, start_node):
     client.connect(start_node(answer_pinned_read, [expired], answer_pinned_read))
     result = client.read_pinned("", "balance")
     assert (result.outcome, result.cause) == ("aborted", proto.CAUSE_SNAPSHOT_EXPIRED)
+
+
+@pytest.mark.parametrize("outcome", [proto.COMMITTED, proto.REJECTED, proto.EXPIRED])
+@pytest.mark.parametrize("is_page", [False, True], ids=["pin", "page"])
+def test_pass_fails_on_any_other_outcome_than_a_snapshot(client, start_node, is_page, outcome):
+    def answer_read(send):
+        is_affected = send.read_options.HasField("page") == is_page
+        return [proto.Answer(outcome=outcome)] if is_affected else answer_pinned_read(send)
+
+    client.connect(start_node(answer_read))
+    assert client.read_pinned("", "balance").outcome != "snapshot"

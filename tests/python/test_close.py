@@ -7,7 +7,8 @@ import time
 
 from fake_node import FakeNode
 
-from tideline import Aborted, AsyncClient, Client, Transaction, Unknown
+from tideline import Aborted, AsyncClient, Client, Transaction, Unknown, _blocking_client
+from tideline._stream import Stream
 
 WRITE = Transaction().add("alice", "balance", 1)
 
@@ -55,3 +56,22 @@ def test_close_returns_at_any_point_of_a_call_start() -> None:
         for thread in threads:
             thread.join(120)
             assert not thread.is_alive()
+
+
+def test_close_does_not_wait_for_a_blocked_write(monkeypatch) -> None:
+    has_started, may_finish, has_finished = threading.Event(), threading.Event(), threading.Event()
+
+    async def write_batch(stream, batch):
+        has_started.set()
+        await asyncio.to_thread(may_finish.wait, 120)
+        has_finished.set()
+
+    monkeypatch.setattr(Stream, "_write_batch", write_batch)
+    monkeypatch.setattr(_blocking_client, "_CLOSE_TIMEOUT", 600)
+    with FakeNode() as node:
+        with Client(node.address) as client:
+            future = client.submit(WRITE, timeout=120, request_id="order-1")
+            assert has_started.wait(120)
+        assert isinstance(future.result(0), Unknown) and not has_finished.is_set()
+        may_finish.set()
+        client._thread.join()

@@ -2,7 +2,7 @@ import { api } from "./api";
 import { type Bytes, checkOptions, convertBytes, convertDuration, parseEndpoint } from "./arguments";
 import { Dispatcher } from "./dispatcher";
 import { type Endpoint, EndpointSet } from "./endpoints";
-import { type FeedBatch, type FeedOptions, type FeedSettings, readFeed } from "./feed";
+import { type FeedBatch, type FeedOptions, FeedReader, type FeedSettings } from "./feed";
 import {
   CALL_OPTION_TYPES,
   type CallOptions,
@@ -14,7 +14,7 @@ import {
   type SnapshotOptions,
 } from "./options";
 import { Request } from "./request";
-import { type Result, requireSuccess, type SnapshotResult } from "./result";
+import type { Result, SnapshotResult } from "./result";
 import { Snapshot } from "./snapshot";
 import { createChannelFactory, Stream } from "./stream";
 import { Transaction } from "./transaction";
@@ -46,8 +46,10 @@ export class Client {
     const failoverTimeout = convertDuration("failoverTimeoutMs", failoverTimeoutMs);
     const openChannel = createChannelFactory(options.tls);
     this.#feedSettings = {
-      endpoints: [...endpoints],
-      clusterId,
+      listTargets: () => {
+        if (!this.#isSendScheduled) this.#scheduleSend();
+        return this.#dispatcher.listFeedTargets(performance.now());
+      },
       timeoutMs: this.#timeoutMs,
       failoverTimeoutMs: failoverTimeout,
       openChannel,
@@ -104,7 +106,7 @@ export class Client {
     checkOptions(options, CALL_OPTION_TYPES);
     const submitRead = (readOptions: api.IReadOptions) =>
       this.#submitRequest<SnapshotResult>(new Transaction(), options, readOptions);
-    return new Snapshot(requireSuccess(await submitRead({ mode: Mode.FRESH })), submitRead);
+    return new Snapshot(await submitRead({ mode: Mode.FRESH }), submitRead);
   }
 
   /**
@@ -112,7 +114,7 @@ export class Client {
    * continues at the last cursor. Throws FeedError if the cluster refuses the request, or serves no batch in time.
    */
   readFeed(options: FeedOptions = {}): AsyncGenerator<FeedBatch> {
-    return readFeed(options, this.#feedSettings);
+    return new FeedReader(options, this.#feedSettings).readBatches();
   }
 
   #submitRequest<R extends Result | SnapshotResult>(

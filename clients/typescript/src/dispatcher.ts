@@ -1,7 +1,7 @@
 import Long from "long";
 import { Writer } from "protobufjs/minimal";
 import { api } from "./api";
-import { type Endpoint, type EndpointSet, IDLE_TIMEOUTS, isProbeTag } from "./endpoints";
+import { type Endpoint, type EndpointSet, type FeedTargets, IDLE_TIMEOUTS, isProbeTag } from "./endpoints";
 import type { Request } from "./request";
 import { isResendLate, MAX_EXEMPT_REQUEST_COUNT, ResendPacer } from "./resend_pacer";
 import { decodeAnswer, decodeBytes, EMPTY_BYTES, isExecuted, type Result, type SnapshotResult } from "./result";
@@ -43,7 +43,7 @@ export class Dispatcher {
     request.startTime = now;
     request.deadline = now + timeout;
     this.#requests.add(request);
-    this.#queuedRequests.add(request);
+    (request.isPinRenewal ? this.#delayedRequests : this.#queuedRequests).add(request);
     this.#nextExpiryTime = Math.min(this.#nextExpiryTime, request.deadline);
     this.#lastActiveTime = now;
     if (this.#isClosed) this.interruptRequest(request, "the client is closed");
@@ -51,6 +51,12 @@ export class Dispatcher {
       const message = `the request has ${request.body.length} bytes; the limit is ${MAX_REQUEST_BYTES}`;
       this.#finishRequest(request, { outcome: "invalid", message });
     }
+  }
+
+  /** Like a request, it needs a tick. */
+  listFeedTargets(now: number): FeedTargets {
+    this.#lastActiveTime = now;
+    return this.endpointSet.listFeedTargets(now);
   }
 
   /** Does all that depends on time. Returns false if no tick is needed before the next request. */
@@ -167,6 +173,13 @@ export class Dispatcher {
   }
 
   #resendRequest(request: Request, now: number): void {
+    if (request.isPinRenewal) {
+      // It bypasses the queue and the pacer, because the pin would expire behind a backlog.
+      if (!this.endpointSet.current.health.isOpen) return;
+      this.#delayedRequests.delete(request);
+      this.#sendBatch([request], this.endpointSet.current, now);
+      return;
+    }
     const reason = request.lastFailure?.abortReason;
     if (reason === AbortReason.OVERLOADED && isResendLate(request, now)) {
       const message = "the cluster is overloaded, and a resend could not be confirmed before the timeout";
@@ -244,7 +257,7 @@ export class Dispatcher {
       isRefused && request.abortCount === request.sendCount && this.#requests.size > MAX_EXEMPT_REQUEST_COUNT;
     if (answer.cause === api.Cause.CAUSE_SNAPSHOT_EXPIRED && request.readMode === Mode.PINNED) {
       this.interruptRequest(request, "the pinned snapshot has expired");
-    } else if (needsBudget && this.#delayedRequests.size >= this.resendBudget) {
+    } else if (needsBudget && !request.isPinRenewal && this.#delayedRequests.size >= this.resendBudget) {
       this.interruptRequest(request, "the cluster is overloaded, and the resend budget is exhausted");
     } else {
       this.#scheduleResend(request, Math.max(answer.retryAfterMs, MIN_RESEND_DELAY_MS), now);

@@ -21,6 +21,12 @@ export interface Connection {
   close(): void;
 }
 
+/** What the change feed needs to find an archiver. The current node is first. */
+export interface FeedTargets {
+  clusterId: string | undefined;
+  nodes: Endpoint[];
+}
+
 /** The tag of a request is even. That of a probe is odd, and holds the time at which it was sent. */
 export function isProbeTag(tag: number): boolean {
   return tag % 2 === 1;
@@ -185,6 +191,13 @@ export class EndpointSet {
     this.#probeAll(now);
     const others = this.endpoints.filter((other) => other !== this.current && other.health.healthySince <= now);
     return others[attempt % others.length];
+  }
+
+  /** It also starts a check of the endpoints, so that a later call names a working one first. */
+  listFeedTargets(now: number): FeedTargets {
+    // Without an id, a node of another cluster could answer first.
+    if (this.clusterId !== undefined) this.#probeAll(now);
+    return { clusterId: this.clusterId, nodes: [this.current, ...this.endpoints] };
   }
 
   /** Chooses the current endpoint, and opens, probes and closes connections. */

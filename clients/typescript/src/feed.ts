@@ -1,16 +1,22 @@
 // The change feed. docs/internals/clients.md describes its loop, which all libraries share.
 import { setTimeout as sleep } from "node:timers/promises";
 import * as grpc from "@grpc/grpc-js";
+import Long from "long";
 import { api } from "./api";
 import { type Bytes, checkOptions, convertBytes, type OptionTypes } from "./arguments";
+import type { FeedTargets } from "./endpoints";
 import { decodeBytes, decodeInteger, type Value } from "./result";
 import type { ChannelFactory } from "./stream";
 
 /** A stream is replaced if it has no batch for this long plus the failover timeout. */
 const MAX_BATCH_INTERVAL_MS = 4000;
+/** A large batch on a slow link cannot be told from silence, so the next stream waits this many times as long. */
+const BATCH_TIMEOUT_FACTOR = 4;
+/** setTimeout replaces a delay above 24.8 days by 1 ms. */
+const MAX_BATCH_TIMEOUT_MS = 86_400_000;
 const RETRY_DELAY_MS = 200;
 
-/** By default, the feed has all transactions that are confirmed after the call, and never ends. */
+/** By default, the feed starts at the time of the call, and never ends. */
 export interface FeedOptions {
   /** The feed starts after this cursor or token. */
   cursor?: Uint8Array;
@@ -80,8 +86,7 @@ export class FeedError extends Error {
 
 /** @internal */
 export interface FeedSettings {
-  endpoints: readonly string[];
-  clusterId: string | undefined;
+  listTargets: () => FeedTargets;
   timeoutMs: number;
   failoverTimeoutMs: number;
   openChannel: ChannelFactory;
@@ -94,7 +99,7 @@ function convertCount(name: string, count = 0): number {
   return count;
 }
 
-function buildRequest(options: FeedOptions, clusterId: string | undefined): api.IFeedRequest {
+function buildRequest(options: FeedOptions): api.IFeedRequest {
   checkOptions(options, FEED_OPTION_TYPES);
   const { cursor = "", endCursor = "", partitionPrefix = "" } = options;
   return {
@@ -104,7 +109,6 @@ function buildRequest(options: FeedOptions, clusterId: string | undefined): api.
     partitionPrefix: convertBytes("partitionPrefix", partitionPrefix),
     consumerIndex: convertCount("consumerIndex", options.consumerIndex),
     consumerCount: convertCount("consumerCount", options.consumerCount),
-    clusterId,
   };
 }
 
@@ -124,70 +128,129 @@ function decodeTransaction({ stamp, requestId, changes, isPrimary }: api.IFeedTr
   };
 }
 
-async function* readStream(address: string, request: api.IFeedRequest, settings: FeedSettings) {
-  const channel = settings.openChannel(`dns:${address}`, address, -1);
-  const call = channel.makeServerStreamRequest(
-    "/tideline.v1.Feed/ReadFeed",
-    (message: api.IFeedRequest) => decodeBytes(api.FeedRequest.encode(message).finish()),
-    api.FeedBatch.decode,
-    request,
-  );
-  const cancelCall = () => call.cancel();
-  const startTimer = () => setTimeout(cancelCall, MAX_BATCH_INTERVAL_MS + settings.failoverTimeoutMs);
-  // The loop below reports errors, but not that of a cancellation after its end.
-  call.on("error", () => {});
-  settings.closeSignal.addEventListener("abort", cancelCall);
-  let timer = startTimer();
-  try {
-    for await (const batch of call) {
-      clearTimeout(timer);
-      yield batch as api.FeedBatch;
-      timer = startTimer();
-    }
-  } finally {
-    clearTimeout(timer);
-    settings.closeSignal.removeEventListener("abort", cancelCall);
-    cancelCall();
-    channel.close();
-  }
+/** The HOST:PORT of a node or an archiver, and the IP address of its host if the client has chosen one. */
+interface Target {
+  name: string;
+  address?: string | undefined;
 }
 
-/** @internal */
-export async function* readFeed(options: FeedOptions, settings: FeedSettings): AsyncGenerator<FeedBatch> {
-  const request = buildRequest(options, settings.clusterId);
-  const addresses = [...settings.endpoints];
-  let lastBatchTime = performance.now();
-  let lastFailure = "";
-  while (true) {
-    settings.closeSignal.throwIfAborted();
-    const address = addresses.shift();
-    if (address === undefined) {
-      if (performance.now() - lastBatchTime >= settings.timeoutMs) {
-        throw new FeedError("unavailable", `the change feed is unavailable (${lastFailure})`);
+/** One call of Client.readFeed. @internal */
+export class FeedReader {
+  readonly #startWallTime = Date.now();
+  readonly #startTime = performance.now();
+  readonly #silenceTimeout: number;
+  #batchTimeout: number;
+  /** Those that a node has named, and that have not been tried since. */
+  readonly #archivers: string[] = [];
+  readonly #askedNodes = new Set<string>();
+
+  constructor(
+    private readonly options: FeedOptions,
+    private readonly settings: FeedSettings,
+  ) {
+    this.#silenceTimeout = Math.min(MAX_BATCH_INTERVAL_MS + settings.failoverTimeoutMs, MAX_BATCH_TIMEOUT_MS);
+    this.#batchTimeout = this.#silenceTimeout;
+  }
+
+  async *readBatches(): AsyncGenerator<FeedBatch> {
+    const { closeSignal, listTargets, timeoutMs } = this.settings;
+    const request = buildRequest(this.options);
+    let deadline = performance.now() + timeoutMs;
+    while (true) {
+      closeSignal.throwIfAborted();
+      const { clusterId, nodes } = listTargets();
+      const target = this.#takeTarget(nodes);
+      if (target === undefined) {
+        await sleep(RETRY_DELAY_MS);
+        continue;
       }
-      await sleep(RETRY_DELAY_MS);
-      addresses.push(...settings.endpoints);
-      continue;
+      let hasBatch = false;
+      let failure = "";
+      try {
+        const batches = this.#readStream(target, this.#completeRequest(request, clusterId));
+        for await (const { transactions, cursor } of batches) {
+          yield { transactions: transactions.map(decodeTransaction), cursor: Buffer.from(cursor) };
+          request.cursor = cursor;
+          hasBatch = true;
+        }
+        if (hasBatch) return;
+        if (this.#archivers.length > 0) continue;
+      } catch (error) {
+        const { code, details } = error as Partial<grpc.ServiceError>;
+        if (code === undefined || details === undefined) throw error;
+        closeSignal.throwIfAborted();
+        const { OUT_OF_RANGE, INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED, CANCELLED } = grpc.status;
+        if (code === OUT_OF_RANGE) throw new FeedError("outOfRange", details);
+        if ([INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED].includes(code))
+          throw new FeedError("refused", details);
+        if (code === CANCELLED && hasBatch) this.#adaptBatchTimeout(this.#batchTimeout);
+        failure = code === CANCELLED ? "the server is silent" : details;
+      }
+      if (hasBatch) deadline = performance.now() + timeoutMs;
+      if (performance.now() >= deadline) {
+        throw new FeedError("unavailable", `the change feed is unavailable (${target.name}: ${failure})`);
+      }
     }
-    let hasBatch = false;
+  }
+
+  /** Returns undefined at the end of each round over the nodes. */
+  #takeTarget(nodes: Target[]): Target | undefined {
+    const name = this.#archivers.shift();
+    if (name !== undefined) return { name };
+    for (const { name, address } of nodes) {
+      if (this.#askedNodes.has(`${name} ${address}`)) continue;
+      this.#askedNodes.add(`${name} ${address}`);
+      return { name, address };
+    }
+    this.#askedNodes.clear();
+    return undefined;
+  }
+
+  #completeRequest(request: api.IFeedRequest, clusterId: string | undefined): api.IFeedRequest {
+    if (request.cursor?.length || request.fromOldest) return { ...request, clusterId };
+    const startTime = Long.fromNumber(this.#startWallTime * 1000);
+    return { ...request, clusterId, startTime, startAgeMs: Long.fromNumber(performance.now() - this.#startTime) };
+  }
+
+  #adaptBatchTimeout(wait: number): void {
+    this.#batchTimeout = Math.min(Math.max(this.#silenceTimeout, BATCH_TIMEOUT_FACTOR * wait), MAX_BATCH_TIMEOUT_MS);
+  }
+
+  async *#readStream({ name, address }: Target, request: api.IFeedRequest): AsyncGenerator<api.FeedBatch> {
+    const { closeSignal, openChannel } = this.settings;
+    const channel = openChannel(name, address, -1);
+    const call = channel.makeServerStreamRequest(
+      "/tideline.v1.Feed/ReadFeed",
+      (message: api.IFeedRequest) => decodeBytes(api.FeedRequest.encode(message).finish()),
+      api.FeedBatch.decode,
+      request,
+    );
+    const cancelCall = () => call.cancel();
+    // The loop below reports errors, but not that of a cancellation after its end.
+    call.on("error", () => {});
+    closeSignal.addEventListener("abort", cancelCall);
+    let cursor = decodeBytes(request.cursor);
+    let waitStart = performance.now();
+    // The first batch is always small.
+    let timer = setTimeout(cancelCall, this.#silenceTimeout);
     try {
-      for await (const { transactions, cursor, serverAddresses } of readStream(address, request, settings)) {
-        addresses.unshift(...serverAddresses);
-        if (serverAddresses.length > 0) continue;
-        yield { transactions: transactions.map(decodeTransaction), cursor: Buffer.from(cursor) };
-        request.cursor = cursor;
-        lastBatchTime = performance.now();
-        hasBatch = true;
+      for await (const batch of call as AsyncIterable<api.FeedBatch>) {
+        clearTimeout(timer);
+        if (batch.serverAddresses.length > 0) {
+          this.#archivers.unshift(...batch.serverAddresses);
+          return;
+        }
+        if (!cursor.equals(decodeBytes(batch.cursor))) this.#adaptBatchTimeout(performance.now() - waitStart);
+        cursor = decodeBytes(batch.cursor);
+        yield batch;
+        waitStart = performance.now();
+        timer = setTimeout(cancelCall, this.#batchTimeout);
       }
-      if (hasBatch) return;
-    } catch (error) {
-      const { code, details } = error as Partial<grpc.ServiceError>;
-      if (code === undefined || details === undefined) throw error;
-      const { OUT_OF_RANGE, INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED, CANCELLED } = grpc.status;
-      if (code === OUT_OF_RANGE) throw new FeedError("outOfRange", details);
-      if ([INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED].includes(code))
-        throw new FeedError("refused", details);
-      lastFailure = `${address}: ${code === CANCELLED ? "the server is silent" : details}`;
+    } finally {
+      clearTimeout(timer);
+      closeSignal.removeEventListener("abort", cancelCall);
+      cancelCall();
+      channel.close();
     }
   }
 }

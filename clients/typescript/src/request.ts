@@ -39,6 +39,7 @@ export class Request {
   /** Another process may send the same request id. */
   readonly hasCallerId: boolean = false;
   readonly readMode: api.ReadOptions.Mode;
+  readonly isPinRenewal: boolean;
 
   startTime = 0;
   deadline = 0;
@@ -68,6 +69,7 @@ export class Request {
   ) {
     this.hasWrites = hasWrites;
     this.readMode = readOptions?.mode ?? api.ReadOptions.Mode.STRICT;
+    this.isPinRenewal = this.readMode === api.ReadOptions.Mode.PINNED && !readOptions?.page;
     this.#onProvisional = options.onProvisional;
     this.#onRollback = options.onRollback;
     const message: api.ITransaction = { operations, readOptions, finalOnly: !this.#onProvisional && !this.#onRollback };

@@ -1,14 +1,6 @@
 import { api } from "./api";
 import { type Bytes, checkOptions, convertBytes } from "./arguments";
-import {
-  decodeBytes,
-  decodeInteger,
-  decodeRow,
-  type Row,
-  requireSuccess,
-  type SnapshotRead,
-  type SnapshotResult,
-} from "./result";
+import { decodeBytes, decodeInteger, decodeRow, type Row, requireSuccess, type SnapshotResult } from "./result";
 
 const { Kind } = api.PageQuery;
 /** A pin lasts 15 s, so it survives two lost renewals and a failover. */
@@ -28,6 +20,13 @@ export interface ItemSum {
   bytesCount: number;
 }
 
+/** An answer without a page must not count as an empty last page. */
+function requirePage(result: SnapshotResult): { token: Buffer; page: api.Page } {
+  const { token, page } = requireSuccess(result);
+  if (!page) throw new Error(`the node answered a snapshot read as ${result.outcome}, without a page`);
+  return { token, page };
+}
+
 /** One pinned state of all shards. A pass throws as requireSuccess does if a page fails, so one that ends is complete. */
 export class Snapshot {
   /** A value for the option `token` of Client.readSnapshot. */
@@ -37,9 +36,10 @@ export class Snapshot {
   readonly #renewalTimer: NodeJS.Timeout;
 
   /** @internal */
-  constructor(pin: SnapshotRead, submitRead: (options: api.IReadOptions) => Promise<SnapshotResult>) {
+  constructor(pinResult: SnapshotResult, submitRead: (options: api.IReadOptions) => Promise<SnapshotResult>) {
+    const pin = requirePage(pinResult);
     this.token = Buffer.from(pin.token);
-    this.#shardCount = pin.page?.shardCount ?? 0;
+    this.#shardCount = pin.page.shardCount;
     this.#readPage = (page) => submitRead({ mode: api.ReadOptions.Mode.PINNED, token: pin.token, page });
     // If the pin is lost, the next page reports it.
     this.#renewalTimer = setInterval(this.#readPage, RENEWAL_INTERVAL_MS).unref();
@@ -84,7 +84,7 @@ export class Snapshot {
     let nextShard = Math.min(this.#shardCount, MAX_OPEN_SHARD_COUNT);
     const reads = Array.from({ length: nextShard }, (_, shard) => startRead(shard));
     for (let read = reads.shift(); read !== undefined; read = reads.shift()) {
-      const page = requireSuccess(await read.result).page ?? new api.Page();
+      const { page } = requirePage(await read.result);
       if (page.nextCursor.length === 0) {
         if (nextShard < this.#shardCount) reads.push(startRead(nextShard++));
       } else if (kind === Kind.ROWS) {

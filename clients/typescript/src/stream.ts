@@ -13,8 +13,8 @@ import { decodeBytes, EMPTY_BYTES } from "./result";
 
 const SERVICE_PATH = "/tideline.v1.Tideline";
 
-/** Opens a channel to `target`, which is an address of the endpoint `name`. */
-export type ChannelFactory = (target: string, name: string, maxResponseBytes?: number) => grpc.Client;
+/** Opens a channel to the HOST:PORT `name`, at the IP address `address` if there is one. */
+export type ChannelFactory = (name: string, address: string | undefined, maxResponseBytes?: number) => grpc.Client;
 
 function loadSecureContext(tls: TlsOptions): SecureContext {
   checkOptions(tls, TLS_OPTION_TYPES);
@@ -31,8 +31,11 @@ function loadSecureContext(tls: TlsOptions): SecureContext {
 
 export function createChannelFactory(tls: TlsOptions | undefined): ChannelFactory {
   const context = tls === undefined ? undefined : loadSecureContext(tls);
-  return (target, name, maxResponseBytes = 32 << 20) => {
-    const serverName = tls?.serverName ?? parseEndpoint(name)?.host ?? name;
+  return (name, address, maxResponseBytes = 32 << 20) => {
+    const { host = name, port } = parseEndpoint(name) ?? {};
+    let target = `dns:${name}`;
+    if (address !== undefined) target = isIPv6(address) ? `ipv6:[${address}]:${port}` : `ipv4:${address}:${port}`;
+    const serverName = tls?.serverName ?? host;
     const credentials = context
       ? grpc.credentials.createFromSecureContext(context, {
           checkServerIdentity: (_, certificate) => checkServerIdentity(serverName, certificate),
@@ -87,7 +90,7 @@ export class Stream implements Connection {
 
   async #connectToNode(openChannel: ChannelFactory): Promise<void> {
     const { dispatcher, endpoint } = this;
-    const { host = "", port } = parseEndpoint(endpoint.name) ?? {};
+    const { host = "" } = parseEndpoint(endpoint.name) ?? {};
     const addresses = await lookup(host, { all: true });
     if (this.#isClosed) return;
     dispatcher.endpointSet.assignAddresses(
@@ -96,10 +99,7 @@ export class Stream implements Connection {
     );
     const { address } = endpoint;
     if (address === undefined) throw new Error(`${host} has fewer addresses than before`);
-    const channel = openChannel(
-      isIPv6(address) ? `ipv6:[${address}]:${port}` : `ipv4:${address}:${port}`,
-      endpoint.name,
-    );
+    const channel = openChannel(endpoint.name, address);
     this.#channel = channel;
 
     // The stream starts first, so Describe can use another connection only if the stream has ended.

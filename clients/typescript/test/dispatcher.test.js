@@ -14,6 +14,8 @@ class Simulation {
   transferTime = 0;
   /** This delays all answers on the connection that gets the requests. */
   backlogDelay = 0;
+  /** The connections accept no further batch from the queue. */
+  isBlocked = false;
   outcomes = [];
   endpointSet = new EndpointSet(["near:1", "far:1"], undefined, 1000, (endpoint) => this.openConnection(endpoint));
   dispatcher = new Dispatcher(this.endpointSet, 0);
@@ -27,7 +29,7 @@ class Simulation {
         answers.push({ time, answer: new api.Answer({ tag, outcome: api.Outcome.COMMITTED }) });
       }
     };
-    return { answers, writeBatch, isWritable: () => true, close: () => {} };
+    return { answers, writeBatch, isWritable: () => !this.isBlocked, close: () => {} };
   }
 
   submitWrite() {
@@ -107,4 +109,14 @@ test("an endpoint keeps its address while the name has it", () => {
   endpointSet.assignAddresses(endpointSet.current, ["c", "d"]);
   const addresses = endpointSet.endpoints.map(({ name, address = "" }) => `${name}=${address}`);
   assert.deepEqual(addresses, ["near:1=d", "near:1=", "near:1=c", "far:1="]);
+});
+
+test("the renewal of a pin passes the backlog", () => {
+  const simulation = new Simulation();
+  simulation.isBlocked = true;
+  const write = simulation.submitWrite();
+  const renewal = new Request(new Transaction(), {}, { mode: api.ReadOptions.Mode.PINNED }, () => {});
+  simulation.dispatcher.submitRequest(renewal, 60_000, simulation.now);
+  simulation.advanceTime(50, false);
+  assert.deepEqual([write.sendCount, renewal.sendCount], [0, 1]);
 });

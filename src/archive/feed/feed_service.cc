@@ -4,6 +4,7 @@
 
 #include "archive/archive_error.h"
 #include "archive/feed/batch_builder.h"
+#include "archive/feed/start_clock.h"
 #include "base/clock.h"
 #include "server/frontend/feed_directory.h"
 
@@ -100,7 +101,7 @@ class FeedService::Stream {
   uint64_t read_present_clock() const { return service_.sources_.client.read_fresh_clock(kStartTimeout); }
 
   uint64_t find_start_clock() const {
-    if (!request_.from_oldest()) return read_present_clock();
+    if (!request_.from_oldest()) return compute_start_clock(request_, read_present_clock());
     std::vector<uint64_t> clocks(service_.sources_.client.get_topology().shards.size());
     run_in_parallel(clocks.size(), kRequestThreadCount, [&](size_t shard) {
       clocks[shard] = ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_oldest_clock();

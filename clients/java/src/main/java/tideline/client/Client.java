@@ -2,6 +2,11 @@ package tideline.client;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannelBuilder;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,14 +35,12 @@ public final class Client implements AutoCloseable {
   final ScheduledThreadPoolExecutor eventLoop =
       new ScheduledThreadPoolExecutor(1, Client::createThread, new ThreadPoolExecutor.DiscardPolicy());
   final Dispatcher dispatcher;
-  final ChannelCredentials credentials;
-  final String serverName;
-  final List<String> endpoints;
-  final String clusterId;
   final long timeoutMs;
   final long failoverTimeoutMs;
 
   private final long creationNanos = System.nanoTime();
+  private final ChannelCredentials credentials;
+  private final String serverName;
   private final Executor executor;
   private boolean isTickScheduled;
 
@@ -52,8 +55,6 @@ public final class Client implements AutoCloseable {
     serverName = options.serverName;
     timeoutMs = options.timeoutMs;
     failoverTimeoutMs = options.failoverTimeoutMs;
-    clusterId = options.clusterId;
-    this.endpoints = List.copyOf(endpoints);
     executor = options.executor;
     var endpointSet = new EndpointSet(endpoints, options, endpoint -> new NodeStream(this, endpoint));
     dispatcher = new Dispatcher(endpointSet, options.resendBudget);
@@ -130,6 +131,36 @@ public final class Client implements AutoCloseable {
       if (isClosed)
         throw new IllegalStateException(Dispatcher.CLOSED_MESSAGE);
     }
+  }
+
+  /** Waits for the event loop. See EndpointSet.listFeedTargets. */
+  FeedReader.Targets listFeedTargets() {
+    var targets = new CompletableFuture<FeedReader.Targets>();
+    // Under the lock, the task precedes that of close, which discards later ones.
+    synchronized (lock) {
+      checkOpen();
+      eventLoop.execute(() -> {
+        targets.complete(dispatcher.listFeedTargets(getTime()));
+        if (!isTickScheduled)
+          runTick();
+      });
+    }
+    return targets.join();
+  }
+
+  /** Returns the settings of a channel to {@code address}, which belongs to the HOST:PORT {@code name}. */
+  ManagedChannelBuilder<?> makeChannelBuilder(String name, InetAddress address) throws UnknownHostException {
+    String authority = serverName.isEmpty() ? name : serverName;
+    // java.net.URI, with which gRPC checks an authority, finds no host in a name with an underscore.
+    if (credentials instanceof InsecureChannelCredentials) {
+      authority = authority.replace('_', '-');
+    } else if (authority.contains("_")) {
+      throw new UnknownHostException("Java's TLS cannot verify " + authority
+          + ", which has an underscore; set a serverName that the certificate also has");
+    }
+    return Grpc.newChannelBuilderForAddress(address.getHostAddress(), Endpoint.parseName(name).getPort(), credentials)
+        .overrideAuthority(authority)
+        .proxyDetector(target -> null);
   }
 
   static Thread createThread(Runnable task) {

@@ -50,7 +50,7 @@ final class Dispatcher {
 
   void submitRequest(Request request) {
     requests.add(request);
-    queuedRequests.add(request);
+    (request.isPinRenewal() ? delayedRequests : queuedRequests).add(request);
     nextExpiryTime = Math.min(nextExpiryTime, request.deadline);
     lastActiveTime = request.startTime;
     int size = request.message.getSerializedSize();
@@ -58,6 +58,12 @@ final class Dispatcher {
       finishRequest(
           request, new Result.Invalid("the request has " + size + " bytes; the limit is " + MAX_REQUEST_BYTES));
     }
+  }
+
+  /** Like a request, it needs a tick. */
+  FeedReader.Targets listFeedTargets(double now) {
+    lastActiveTime = now;
+    return endpointSet.listFeedTargets(now);
   }
 
   /** Does all that depends on time. Returns false if no tick is needed before the next request. */
@@ -172,6 +178,12 @@ final class Dispatcher {
   }
 
   private void resendRequest(Request request, double now) {
+    if (request.isPinRenewal()) {
+      // It bypasses the queue and the pacer, because the pin would expire behind a backlog.
+      if (endpointSet.current.health.isOpen && delayedRequests.remove(request))
+        sendBatch(List.of(request), endpointSet.current, now);
+      return;
+    }
     AbortReason reason = request.lastAnswer == null ? null : request.lastAnswer.getAbortReason();
     if (reason == AbortReason.OVERLOADED && ResendPacer.isResendLate(request, now)) {
       interruptRequest(request, "the cluster is overloaded, and a resend could not be confirmed before the timeout");
@@ -252,7 +264,7 @@ final class Dispatcher {
     boolean isPinned = request.message.getReadOptions().getMode() == ReadOptions.Mode.PINNED;
     if (isPinned && answer.getCause() == Cause.CAUSE_SNAPSHOT_EXPIRED) {
       interruptRequest(request, "the pinned snapshot has expired");
-    } else if (needsBudget && delayedRequests.size() >= resendBudget) {
+    } else if (needsBudget && !request.isPinRenewal() && delayedRequests.size() >= resendBudget) {
       interruptRequest(request, "the cluster is overloaded, and the resend budget is exhausted");
     } else {
       long retryAfterMs = Integer.toUnsignedLong(answer.getRetryAfterMs());

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tideline.v1.ClusterDescription;
 import tideline.v1.ExecuteBatch;
 
@@ -148,6 +149,16 @@ final class EndpointSet {
     List<Endpoint> others =
         endpoints.stream().filter(other -> other != current && other.health.healthySince <= now).toList();
     return others.isEmpty() ? null : others.get(attempt % others.size());
+  }
+
+  /** It also starts a check of the endpoints, so that a later call names a working one first. */
+  FeedReader.Targets listFeedTargets(double now) {
+    // Without an id, a node of another cluster could answer first.
+    if (!clusterId.isEmpty())
+      probeAll(now);
+    Stream<Endpoint> nodes = Stream.concat(Stream.of(current), endpoints.stream());
+    return new FeedReader.Targets(
+        clusterId, nodes.map(node -> new FeedReader.Target(node.name, node.address)).toList());
   }
 
   /** Chooses the current endpoint, and opens, probes and closes connections. */

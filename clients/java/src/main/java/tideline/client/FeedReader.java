@@ -2,18 +2,24 @@ package tideline.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tideline.v1.FeedBatch;
 import tideline.v1.FeedRequest;
 
@@ -23,73 +29,127 @@ final class FeedReader {
       "Feed/ReadFeed", MethodDescriptor.MethodType.SERVER_STREAMING, FeedRequest.parser(), FeedBatch.parser());
   /** A stream is replaced if it has no batch for this long plus the failover timeout. */
   private static final long MAX_BATCH_INTERVAL_MS = 4000;
+  /** A large batch on a slow link cannot be told from silence, so the next stream waits this many times as long. */
+  private static final int BATCH_TIMEOUT_FACTOR = 4;
+  private static final long MAX_BATCH_TIMEOUT_MS = 86_400_000;
   private static final long RETRY_DELAY_MS = 200;
+  private static final Status SILENCE = Status.UNAVAILABLE.withDescription("the server is silent");
 
+  /** The HOST:PORT of a node or an archiver, and an address of its host or null. */
+  record Target(String name, InetAddress address) {}
+
+  /** The cluster id is empty if it is not yet known. The current node is first. */
+  record Targets(String clusterId, List<Target> nodes) {}
+
+  private final long startWallTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  private final double startTime;
   private final Client client;
   private final FeedRequest.Builder request;
   private final Predicate<FeedBatch> consumer;
-  private final List<String> addresses = new ArrayList<>();
-  private double lastBatchTime;
-  private String lastFailure = "";
+  /** The archivers that a node has named and the addresses of a name, unless they have been tried since. */
+  private final List<Target> pendingTargets = new ArrayList<>();
+  private final Set<Target> askedNodes = new HashSet<>();
+  private final double silenceTimeoutMs;
+  private double batchTimeoutMs;
+  private double lastStreamTime;
 
   FeedReader(Client client, FeedRequest request, Predicate<FeedBatch> consumer) {
     this.client = client;
     this.request = request.toBuilder();
     this.consumer = consumer;
-    if (request.getClusterId().isEmpty())
-      this.request.setClusterId(client.clusterId);
+    startTime = client.getTime();
+    lastStreamTime = startTime;
+    silenceTimeoutMs = MAX_BATCH_INTERVAL_MS + client.failoverTimeoutMs;
+    batchTimeoutMs = silenceTimeoutMs;
   }
 
   void readBatches() throws InterruptedException {
-    lastBatchTime = client.getTime();
     while (true) {
-      addresses.addAll(client.endpoints);
-      while (!addresses.isEmpty()) {
-        if (readStream(addresses.remove(0)))
+      Targets targets = client.listFeedTargets();
+      if (request.getClusterId().isEmpty())
+        request.setClusterId(targets.clusterId);
+      boolean hasStart = !request.getCursor().isEmpty() || request.getFromOldest();
+      request.setStartTime(hasStart ? 0 : startWallTimeUs);
+      request.setStartAgeMs(hasStart ? 0 : (long) (client.getTime() - startTime));
+      Target target = takeTarget(targets.nodes);
+      try {
+        if (target == null) {
+          Thread.sleep(RETRY_DELAY_MS);
+        } else if (target.address == null) {
+          resolveName(target.name);
+        } else if (readStream(target)) {
           return;
+        }
+      } catch (UnknownHostException exception) {
+        handleFailure(target, Status.UNAVAILABLE.withDescription(exception.getMessage()));
       }
-      if (client.getTime() - lastBatchTime >= client.timeoutMs)
-        throw new FeedException(FeedException.Kind.UNAVAILABLE, "the change feed is unavailable (" + lastFailure + ")");
-      Thread.sleep(RETRY_DELAY_MS);
     }
   }
 
+  /** Returns null at the end of each round over the nodes. */
+  private Target takeTarget(List<Target> nodes) {
+    if (!pendingTargets.isEmpty())
+      return pendingTargets.remove(0);
+    for (Target node : nodes) {
+      if (askedNodes.add(node))
+        return node;
+    }
+    askedNodes.clear();
+    return null;
+  }
+
+  private void resolveName(String name) throws UnknownHostException {
+    InetSocketAddress hostAndPort = Endpoint.parseName(name);
+    if (hostAndPort == null)
+      throw new UnknownHostException("the address is not HOST:PORT");
+    InetAddress[] addresses = InetAddress.getAllByName(hostAndPort.getHostString());
+    pendingTargets.addAll(0, Stream.of(addresses).map(address -> new Target(name, address)).toList());
+  }
+
   /** Returns true if the feed has ended. */
-  private boolean readStream(String address) throws InterruptedException {
-    client.checkOpen();
-    InetSocketAddress name = Endpoint.parseName(address);
-    ManagedChannel channel = Grpc.newChannelBuilderForAddress(name.getHostString(), name.getPort(), client.credentials)
-                                 .overrideAuthority(client.serverName.isEmpty() ? address : client.serverName)
-                                 .maxInboundMessageSize(Integer.MAX_VALUE)
-                                 .proxyDetector(target -> null)
-                                 .build();
+  private boolean readStream(Target target) throws InterruptedException, UnknownHostException {
+    ManagedChannel channel =
+        client.makeChannelBuilder(target.name, target.address).maxInboundMessageSize(Integer.MAX_VALUE).build();
     try {
       // Each event is a FeedBatch, or the Status that ends the call.
       BlockingQueue<Object> events = new LinkedBlockingQueue<>();
       ClientCall<FeedRequest, FeedBatch> call = startCall(channel, events);
-      boolean hasBatch = false;
-      while (true) {
-        Object event = events.poll(MAX_BATCH_INTERVAL_MS + client.failoverTimeoutMs, TimeUnit.MILLISECONDS);
+      for (boolean hasBatch = false;; hasBatch = true) {
+        double waitStart = client.getTime();
+        // The first batch is always small.
+        Object event = events.poll((long) (hasBatch ? batchTimeoutMs : silenceTimeoutMs), TimeUnit.MILLISECONDS);
         if (!(event instanceof FeedBatch batch)) {
-          Status status = event == null ? Status.UNAVAILABLE.withDescription("the server is silent") : (Status) event;
-          if (!status.isOk())
-            recordFailure(address, status);
-          return status.isOk() && hasBatch;
+          Status status = event == null ? SILENCE : (Status) event;
+          if (hasBatch) {
+            if (status.isOk())
+              return true;
+            if (event == null)
+              adaptBatchTimeout(batchTimeoutMs);
+            lastStreamTime = client.getTime();
+          }
+          handleFailure(target, status);
+          return false;
+        }
+        if (batch.getServerAddressesCount() > 0) {
+          pendingTargets.addAll(
+              0, batch.getServerAddressesList().stream().map(name -> new Target(name, null)).toList());
+          return false;
         }
         call.request(1);
-        addresses.addAll(0, batch.getServerAddressesList());
-        if (batch.getServerAddressesCount() > 0)
-          continue;
+        if (!batch.getCursor().equals(request.getCursor()))
+          adaptBatchTimeout(client.getTime() - waitStart);
         if (!consumer.test(batch))
           return true;
         client.checkOpen();
         request.setCursor(batch.getCursor());
-        lastBatchTime = client.getTime();
-        hasBatch = true;
       }
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  private void adaptBatchTimeout(double waitMs) {
+    batchTimeoutMs = Math.max(silenceTimeoutMs, Math.min(BATCH_TIMEOUT_FACTOR * waitMs, MAX_BATCH_TIMEOUT_MS));
   }
 
   private ClientCall<FeedRequest, FeedBatch> startCall(ManagedChannel channel, BlockingQueue<Object> events) {
@@ -112,8 +172,8 @@ final class FeedReader {
     return call;
   }
 
-  /** Throws unless another server may succeed. */
-  private void recordFailure(String address, Status status) {
+  /** Throws unless another server may succeed in time. */
+  private void handleFailure(Target target, Status status) {
     switch (status.getCode()) {
       case OUT_OF_RANGE:
         throw new FeedException(FeedException.Kind.OUT_OF_RANGE, status.getDescription());
@@ -122,8 +182,11 @@ final class FeedReader {
       case UNAUTHENTICATED:
         throw new FeedException(FeedException.Kind.REFUSED, status.getDescription());
       default:
-        lastFailure =
-            address + ": " + status.getDescription() + (status.getCause() == null ? "" : ": " + status.getCause());
+        if (client.getTime() - lastStreamTime < client.timeoutMs)
+          return;
+        String cause = status.getDescription() + (status.getCause() == null ? "" : ": " + status.getCause());
+        throw new FeedException(
+            FeedException.Kind.UNAVAILABLE, "the change feed is unavailable (" + target.name + ": " + cause + ")");
     }
   }
 }

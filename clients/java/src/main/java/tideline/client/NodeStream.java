@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -100,22 +99,20 @@ final class NodeStream implements Connection {
     InetSocketAddress name = Endpoint.parseName(endpoint.name);
     try {
       List<InetAddress> addresses = List.of(InetAddress.getAllByName(name.getHostString()));
-      client.eventLoop.execute(() -> reportEvent(() -> openChannel(addresses, name.getPort())));
+      client.eventLoop.execute(() -> reportEvent(() -> openChannel(addresses)));
     } catch (UnknownHostException exception) {
       client.eventLoop.execute(() -> reportEnd(Status.UNAVAILABLE.withCause(exception)));
     }
   }
 
-  private void openChannel(List<InetAddress> addresses, int port) throws UnknownHostException {
+  private void openChannel(List<InetAddress> addresses) throws UnknownHostException {
     client.dispatcher.endpointSet.assignAddresses(endpoint, addresses);
     if (endpoint.address == null)
       throw new UnknownHostException("the host has fewer addresses than before");
     // Only the dispatcher resends, so that its count of sends is exact.
-    channel = Grpc.newChannelBuilderForAddress(endpoint.address.getHostAddress(), port, client.credentials)
-                  .overrideAuthority(client.serverName.isEmpty() ? endpoint.name : client.serverName)
+    channel = client.makeChannelBuilder(endpoint.name, endpoint.address)
                   .maxInboundMessageSize(MAX_RESPONSE_BYTES)
                   .disableRetry()
-                  .proxyDetector(address -> null)
                   .executor(client.eventLoop)
                   .build();
     // The stream starts first, so Describe can use another connection only if the stream has ended.

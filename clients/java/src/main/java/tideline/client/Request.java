@@ -77,6 +77,10 @@ final class Request {
     message = builder.build();
   }
 
+  boolean isPinRenewal() {
+    return message.getReadOptions().getMode() == ReadOptions.Mode.PINNED && !message.getReadOptions().hasPage();
+  }
+
   boolean mayHaveEffect() {
     return hasCallerId || abortCount < sendCount;
   }

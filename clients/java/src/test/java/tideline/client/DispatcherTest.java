@@ -15,6 +15,7 @@ import org.junit.Test;
 import tideline.v1.Answer;
 import tideline.v1.ExecuteBatch;
 import tideline.v1.Outcome;
+import tideline.v1.ReadOptions;
 
 /** Runs a dispatcher in virtual time. Each node confirms every send after its latency. */
 public final class DispatcherTest {
@@ -26,6 +27,8 @@ public final class DispatcherTest {
   private int transferTime;
   /** This delays all answers on the connection that gets the requests. */
   private int backlogDelay;
+  /** The connections accept no further batch from the queue. */
+  private boolean isBlocked;
   private int now;
 
   private final class SimulatedConnection implements Connection {
@@ -39,7 +42,7 @@ public final class DispatcherTest {
 
     @Override
     public boolean isWritable() {
-      return true;
+      return !isBlocked;
     }
 
     @Override
@@ -89,6 +92,17 @@ public final class DispatcherTest {
     advanceTime(13_000, false);
     assertTrue(request.future.getNow(null) instanceof Result.Committed);
     assertEquals(3, request.sendCount);
+  }
+
+  @Test
+  public void pinRenewalPassesTheBacklog() {
+    isBlocked = true;
+    Request write = submitWrite();
+    ReadOptions options = ReadOptions.newBuilder().setMode(ReadOptions.Mode.PINNED).build();
+    Request renewal = new Request(new Transaction(), new RequestOptions(), options, Runnable::run, now, 60_000);
+    dispatcher.submitRequest(renewal);
+    advanceTime(50, false);
+    assertEquals(List.of(0, 1), List.of(write.sendCount, renewal.sendCount));
   }
 
   @Test

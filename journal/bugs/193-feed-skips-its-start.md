@@ -1,0 +1,13 @@
+# Bug 193: a feed without a cursor skips its first transactions
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** With the nearest archiver paused, all consumers lacked the payments of their first 5 s. In Python and TypeScript, the feed also started only at its first iteration.
+
+**Cause.** Each attempt asked for the present, and the archiver that finally answered chose its own.
+
+**Fix.** The request says when the application called. [The decision](../decisions/feed-start-and-failover.md) has the alternatives.
+
+**Test.** `test_starts_at_the_call_although_an_archiver_answers_later` in `tests/conformance`, `tests/python/test_feed.py` and `StartClockTest`.
+
+**Cost.** Two new request fields, so the fix needs a new library and a new archiver. A consumer with a wrong clock starts up to 10 s off.

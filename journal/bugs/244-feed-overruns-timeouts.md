@@ -1,0 +1,13 @@
+# Bug 244: the feed overruns its timeouts
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** With all archivers paused, a timeout of 10 s took 25 s. In TypeScript, a failover timeout above 24.8 days made every server count as silent.
+
+**Cause.** The timeout was checked only after a whole round over the addresses. `setTimeout` replaces a delay above 2^31 ms by 1 ms.
+
+**Fix.** The timeout is checked after each failed attempt. It counts from the end of the last stream, so that a long wait for a large batch does not use it up. TypeScript's timer is at most a day.
+
+**Test.** `test_gives_up_at_its_timeout_although_archivers_remain` and `test_a_very_long_failover_timeout_does_not_overflow` in `tests/conformance`.
+
+**Cost.** Silent servers can use up the timeout before a working one is tried. The last attempt may still exceed it by 5 s.
