@@ -210,10 +210,25 @@ void Leader::broadcast_status() {
   context_.outbox.broadcast_message(status);
 }
 
-// Its heartbeats prevent an election, and a handover needs a follower with its log.
+// With only one, every leader needs the same link, and a new term would only send the same epochs again.
+bool Leader::reaches_both_followers() const {
+  return std::ranges::count_if(links_, [&](const FollowerLink& link) {
+           return !link.is_learner() && context_.cluster_view.is_reachable(link.get_node());
+         }) > 1;
+}
+
+// Such a leader must step down: its heartbeats keep the followers from electing another, and it cannot hand
+// over to a follower that lacks its log.
 bool Leader::is_cut_off() const {
-  return lag_monitor_.get_stall_duration() > kCutOffStallFactor * get_stall_timeout(context_.options) &&
-         std::ranges::any_of(links_, &FollowerLink::awaits_epochs);
+  const Time now = context_.clock.now;
+  const Duration timeout = kCutOffStallFactor * replica_.health.get_replication_timeout_factor(now) *
+                           get_stall_timeout(context_.options);
+  if (lag_monitor_.get_stall_duration() <= timeout) return false;
+  const auto is_advancing = [&](const FollowerLink& link) {
+    return link.awaits_epochs() && now - link.get_last_progress() <= timeout;
+  };
+  return reaches_both_followers() && std::ranges::any_of(links_, &FollowerLink::awaits_epochs) &&
+         std::ranges::none_of(links_, is_advancing);
 }
 
 Impairment Leader::find_impairment() const {
@@ -221,7 +236,7 @@ Impairment Leader::find_impairment() const {
   // Without a follower that could do better, the fault is not this replica's.
   for (const FollowerLink& link : links_) {
     if (!link.is_handover_eligible()) continue;
-    if (lag_monitor_.get_stall_duration() > get_stall_timeout(context_.options))
+    if (lag_monitor_.get_stall_duration() > get_stall_timeout(context_.options) && reaches_both_followers())
       return Impairment::kReplicationStalled;
     if (HeartbeatDelay::is_much_slower(context_.heartbeat_delay.get_average(), link.get_heartbeat_delay()))
       return Impairment::kWorkerLate;
@@ -272,6 +287,7 @@ void Leader::check_quorum() {
       (is_reconnecting || std::ranges::any_of(links_, has_direct_contact)) && quorum_.has_contact(timeout);
   if (has_contact && !is_cut_off()) return;
   replica_.report_event(has_contact ? "cannot replicate to either follower" : "lost contact with a quorum");
+  if (has_contact) replica_.health.record_replication_timeout(context_.clock.now);
   replica_.election.step_down();
   // It campaigns only with a link, and a copy that returns from a reboot may need this log.
   if (is_isolated) replica_.election.expire_timer();

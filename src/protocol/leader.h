@@ -111,8 +111,10 @@ class Leader : private OpenRecordVisitor {
   void advance_clock();
   void seal_epoch();
   void broadcast_status();
-  // True if heartbeats reach the followers, but epochs have long failed to.
+  // True if heartbeats reach the followers, but epochs have long failed to, and the followers could do
+  // without this replica.
   bool is_cut_off() const;
+  bool reaches_both_followers() const;
   void check_quorum();
   void continue_handover();
 

@@ -62,7 +62,7 @@ TEST_F(ElectionProgress, FollowerThatRestoresTheMajorityAppliesEpochsAsTheyArriv
   const EpochIndex durable_index = get_leader_status(kVirginia).applied_index;
   get_node(kOregon).crash_process();
   run_for(5s);
-  add_link_fault({.receivers = {kFrankfurt}, .lane = Lane::kReplication, .bytes_per_second = 1'000'000});
+  add_link_fault({.receivers = {kFrankfurt}, .bytes_per_second = 1'000'000});
   get_node(kFrankfurt).start_process();
   wait_until([&] { return get_node(kFrankfurt).has_workers(); });
   uint64_t max_epoch_bytes = 0;

@@ -29,6 +29,7 @@ FollowerLink::FollowerLink(ReplicaState& replica, NodeId node)
       term_(replica.election.get_term()),
       next_index_(replica.log.get_last_index() + 1),
       last_contact_(context_.clock.now),
+      last_progress_(context_.clock.now),
       last_unhealthy_(context_.clock.now) {
   status_.accepts_leadership = true;
 }
@@ -49,6 +50,7 @@ void FollowerLink::handle_follower_status(const FollowerStatus& status) {
   const size_t previous_in_flight_bytes = in_flight_bytes_;
   for (; !in_flight_.empty() && in_flight_.front().index <= match_index_; in_flight_.pop_front()) {
     in_flight_bytes_ -= in_flight_.front().byte_count;
+    last_progress_ = context_.clock.now;
   }
   if (status.rejected_stream == stream_) {
     const EpochIndex common_index =
@@ -132,7 +134,10 @@ void FollowerLink::send_epochs() {
   if (mode_ == Mode::kFlushing) {
     if (!context_.clock.is_due(flush_end_time_)) return;
     mode_ = Mode::kLive;
-  } else if (mode_ == Mode::kLive && next_index_ <= context_.tracker.get_watermark(replica_.shard, term_)) {
+  } else if (mode_ == Mode::kLive &&
+             next_index_ <= std::max(context_.tracker.get_watermark(replica_.shard, term_),
+                                     replica_.applier.get_applied_index())) {
+    // A new term has no watermark yet, but the epochs that this replica has applied are durable.
     start_catch_up();
   }
   while (next_index_ <= replica_.log.get_last_index() && is_window_open() && !is_reading_log_) {

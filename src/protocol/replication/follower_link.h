@@ -34,6 +34,8 @@ class FollowerLink {
   // Returns the index after which the follower needs the log, or 0 if it has yet to start a snapshot.
   EpochIndex get_catch_up_base() const { return std::max(match_index_, snapshot_index_); }
   Time get_last_contact() const { return last_contact_; }
+  // Returns when the follower last acknowledged an epoch, or else when the link was created.
+  Time get_last_progress() const { return last_progress_; }
   bool has_recent_contact() const {
     return context_.clock.now - last_contact_ < context_.options.election_timeout;
   }
@@ -105,6 +107,7 @@ class FollowerLink {
 
   FollowerStatus status_;
   Time last_contact_;
+  Time last_progress_;
   Time last_unhealthy_;
 };
 

@@ -29,6 +29,16 @@ class ReplicaHealth {
     if (impairment != Impairment::kNone) fit_time_ = std::max(fit_time_, now + leadership_backoff_);
   }
 
+  // The replica has stepped down because its epochs did not arrive. They may only have been slow, and each
+  // new term sends them again behind the earlier copies, so the next terms wait twice as long.
+  void record_replication_timeout(Time now) {
+    replication_timeout_factor_ = std::min(2 * get_replication_timeout_factor(now), kMaxTimeoutFactor);
+    timeout_factor_expiry_ = now + replication_timeout_factor_ * kTimeoutFactorLifetime;
+  }
+
+  int get_replication_timeout_factor(Time now) const {
+    return now < timeout_factor_expiry_ ? replication_timeout_factor_ : 1;
+  }
   Impairment get_impairment() const { return impairment_; }
   Duration get_impaired_duration(Time now) const {
     return impairment_ == Impairment::kNone ? Duration(0) : now - impaired_since_;
@@ -40,12 +50,17 @@ class ReplicaHealth {
  private:
   static constexpr Duration kMinLeadershipBackoff = std::chrono::seconds(4);
   static constexpr Duration kMaxLeadershipBackoff = std::chrono::seconds(64);
+  static constexpr int kMaxTimeoutFactor = 256;
+  // For each unit of the factor. It outlasts the terms of the other two copies in between.
+  static constexpr Duration kTimeoutFactorLifetime = std::chrono::minutes(2);
 
   Impairment impairment_ = Impairment::kNone;
   Time impaired_since_;
   bool was_leader_ = false;
   Duration leadership_backoff_{0};
   Time fit_time_ = Time::min();
+  int replication_timeout_factor_ = 1;
+  Time timeout_factor_expiry_ = Time::min();
 };
 
 }  // namespace tideline

@@ -1,0 +1,61 @@
+// A backlog that takes longer than any timeout to cross a slow link still gets across.
+#include "scenarios/scenario.h"
+
+namespace tideline::sim {
+namespace {
+
+class SlowLinkBacklog : public Scenario {
+ protected:
+  // Epochs are compressed, so the bytes are random.
+  std::string draw_value() {
+    std::string value(1'000'000, 0);
+    for (char& byte : value) byte = static_cast<char>(environment_.random.draw_bits());
+    return value;
+  }
+  SendHandle submit_large_put(int index = 0) {
+    const Key key = make_key(kVirginia, fmt::format("document-{}", index));
+    return submit_transaction(kVirginia, {make_put(key, draw_value())});
+  }
+  void limit_links_of_virginia(uint64_t bytes_per_second) {
+    add_link_fault({.senders = {kVirginia}, .bytes_per_second = bytes_per_second});
+  }
+};
+
+TEST_F(SlowLinkBacklog, LeaderWithOneFollowerWaitsForALargeEpoch) {
+  get_node(kFrankfurt).crash_process();
+  limit_links_of_virginia(40'000);
+  const Term term = get_leader_status(kVirginia).term;
+  submit_large_put();
+  run_for(45s);
+  EXPECT_EQ(get_status(kVirginia, kVirginia).term, term);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})), "committed");
+}
+
+TEST_F(SlowLinkBacklog, LeadersAllowMoreTimeAfterEachStepDown) {
+  add_link_fault({.lane = Lane::kReplication, .bytes_per_second = 40'000});
+  // The client resends, so the epoch returns even if a leader without it is elected.
+  const Operations operations{make_put(virginia_wallet_.with_item("document"), draw_value())};
+  std::string answer;
+  for (int send_count = 0; send_count < 40 && !answer.starts_with("committed"); ++send_count)
+    answer = await_answer(submit_transaction(kVirginia, operations, "document"));
+  EXPECT_THAT(answer, StartsWith("committed"));
+}
+
+TEST_F(SlowLinkBacklog, CatchUpInANewTermDeposesNoLeader) {
+  get_node(kOregon).crash_process();
+  for (int index = 0; index < 12; ++index) ASSERT_EQ(await_answer(submit_large_put(index)), "committed");
+  run_for(1s);
+  get_node(kFrankfurt).crash_process();
+  get_node(kVirginia).crash_process();
+  limit_links_of_virginia(500'000);
+  get_node(kVirginia).start_process();
+  get_node(kOregon).start_process();
+  wait_until([&] { return cluster_->find_leader(kVirginia) == kVirginia; });
+  const Term term = get_leader_status(kVirginia).term;
+  run_for(40s);
+  EXPECT_EQ(get_status(kVirginia, kVirginia).term, term);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})), "committed");
+}
+
+}  // namespace
+}  // namespace tideline::sim
