@@ -74,6 +74,11 @@ struct Operation {
     return (kind >= OperationKind::kCheckEquals && kind <= OperationKind::kCheckRange) ||
            kind == OperationKind::kCheckCondition;
   }
+  // True for an operation that conflicts with deltas.
+  bool is_exact() const {
+    return kind != OperationKind::kAdd && kind != OperationKind::kStampedPut &&
+           kind != OperationKind::kCheckCondition;
+  }
   bool is_range() const { return kind == OperationKind::kScan || kind == OperationKind::kCheckRange; }
   bool is_write() const { return kind >= OperationKind::kPut && kind <= OperationKind::kStampedPut; }
   // True if a snapshot read may have it.

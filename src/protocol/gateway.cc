@@ -27,6 +27,23 @@ uint64_t hash_verdict(const Verdict& verdict) {
   return hash_keyed(encode(verdict.reject_reason, verdict.failed_operation));
 }
 
+// A transaction with three or more shards takes their locks in parallel. It may not wait for the long locks
+// of a lagging shard while it holds others, so it would starve on a busy key there. Only its origin runs
+// before the others, and can wait without locks.
+std::optional<ShardId> find_lagging_origin(const CommitContext& context,
+                                           std::span<const Operation> operations) {
+  if (!context.cluster_view.has_lagging_shard()) return std::nullopt;
+  std::optional<ShardId> lagging_shard;
+  ShardList shards;
+  for (const Operation& operation : operations) {
+    const ShardId shard = context.topology.find_shard(operation.partition);
+    if (shards.size() < 3 && std::ranges::count(shards, shard) == 0) shards.push_back(shard);
+    if (!lagging_shard && operation.is_exact() && context.cluster_view.get_leader(shard).status.is_lagging)
+      lagging_shard = shard;
+  }
+  return shards.size() < 3 ? std::nullopt : lagging_shard;
+}
+
 }  // namespace
 
 Gateway::Gateway(const CommitContext& context, WorkerHost& host, MemoryPool& result_pool,
@@ -126,13 +143,15 @@ ShardId Gateway::choose_origin(ShardId start_shard, uint16_t operation_count, De
   const ClusterView& cluster_view = context_.cluster_view;
   ShardId origin = start_shard;
   Duration round_trip = cluster_view.get_round_trip_to_leader(origin);
-  if (round_trip <= kSameSiteRoundTrip || operation_count < 2) return origin;
+  if ((round_trip <= kSameSiteRoundTrip && !cluster_view.has_lagging_shard()) || operation_count < 2)
+    return origin;
   absl::InlinedVector<Operation, 6> operations(operation_count);
   for (Operation& operation : operations) {
     if (!decoder.read(operation)) return origin;
   }
   // The other pieces need the exporter's results.
   if (!find_exporter(operations).empty()) return origin;
+  if (const std::optional<ShardId> shard = find_lagging_origin(context_, operations)) return *shard;
   std::string_view partition;
   for (const Operation& operation : operations) {
     if (std::exchange(partition, operation.partition) == operation.partition) continue;

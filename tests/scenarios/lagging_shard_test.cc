@@ -22,5 +22,26 @@ TEST_F(LaggingShard, ReadsAndTransfersOfABusyKeyAreAllConfirmed) {
   EXPECT_THAT(await_answers(transfers), Each("committed"));
 }
 
+TEST_F(LaggingShard, WideReadsAreConfirmedAndDelayNoOtherShard) {
+  const std::vector<Key> merchants{virginia_wallet_, oregon_wallet_, frankfurt_wallet_, tokyo_wallet_};
+  Operations wide_read;
+  for (const Key& merchant : merchants) wide_read.push_back(make_get(merchant));
+  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  std::vector<SendHandle> reads;
+  std::vector<SendHandle> healthy_credits;
+  run_sends(1500, 10ms, [&](int index) {
+    if (index >= 300 && index % 100 == 0) reads.push_back(submit_transaction(kVirginia, wide_read));
+    const Key payer = make_key(kSingapore, fmt::format("payer-{}", index));
+    SendHandle credit =
+        submit_transaction(kSingapore, {make_add(payer, -1), make_add(merchants[index % 4], 1)});
+    if (index % 4 != 3) healthy_credits.push_back(credit);
+    return credit;
+  });
+  ASSERT_TRUE(get_status(kTokyo, kTokyo).is_lagging);
+  EXPECT_THAT(await_answers(reads), Each(StartsWith("committed")));
+  EXPECT_THAT(await_answers(healthy_credits), Each("committed"));
+  EXPECT_LT(get_max_latency(healthy_credits).count(), Duration(1s).count());
+}
+
 }  // namespace
 }  // namespace tideline::sim

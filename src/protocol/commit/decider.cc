@@ -1,5 +1,7 @@
 #include "protocol/commit/decider.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/check.h"
 #include "model/limits.h"
 
@@ -86,6 +88,8 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   if (pending == nullptr) {
     // The piece is delivered only once, so the attempt can never commit.
     send_abort(attempt, attempt.id.origin, Decision::Kind::kAbort);
+    for (const ExpectedVoter& voter : request.other_voters)
+      send_abort(attempt, voter.shard, Decision::Kind::kAbort);
     return true;
   }
   retained_commits_.prefetch_entry(attempt.id);
@@ -203,6 +207,9 @@ void Decider::submit_piece(PendingAttempt& pending) {
     // Only the rows of the request id can still change the verdict.
     content.operations.clear();
   }
+  pending.piece->lock_plan.holds_locks_on_punctual_shard = std::ranges::any_of(
+      pending.tally.get_participants(),
+      [&](ShardId shard) { return !context_.cluster_view.get_leader(shard).status.is_lagging; });
   pending.charge.set_bytes(pending.tally.get_result_bytes());
   executor_.submit_piece(std::move(pending.piece));
 }
@@ -301,8 +308,15 @@ bool Decider::fill_id_partition(PendingAttempt& pending, Evaluation& evaluation)
 void Decider::abort_attempt(PendingAttempt& pending, Cause cause, Duration retry_delay) {
   const Attempt& attempt = pending.attempt;
   fence_attempt(attempt, {cause, context_.clock.now + retry_delay});
-  for (const ShardId participant : pending.tally.get_participants())
-    send_abort(attempt, participant, Decision::Kind::kAbort);
+  const ShardList& participants = pending.tally.get_participants();
+  for (const ShardId participant : participants) send_abort(attempt, participant, Decision::Kind::kAbort);
+  // The pieces that have not voted may be in lock queues, and would take their locks for nothing.
+  if (pending.tally.get_vote_count() < attempt.vote_count) {
+    const absl::flat_hash_set<ShardId> notified_shards(participants.begin(), participants.end());
+    for (const ExpectedVoter& voter : pending.other_voters) {
+      if (!notified_shards.contains(voter.shard)) send_abort(attempt, voter.shard, Decision::Kind::kAbort);
+    }
+  }
   if (is_origin(attempt)) send_abort(attempt, get_shard(), Decision::Kind::kAbort);
   attempts_.erase_object(pending);
 }

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "protocol/commit/attempt_table.h"
+#include "protocol/commit/decider_rank.h"
 #include "protocol/commit/open_attempts.h"
 #include "protocol/commit/retained_commits.h"
 #include "protocol/commit/vote_tally.h"
@@ -15,9 +16,6 @@
 #include "protocol/messages/commit.h"
 
 namespace tideline {
-
-// At this many exact accesses per second, a read-modify-write chain forms on a partition.
-constexpr uint32_t kChainAccessRate = 100;
 
 class Decider {
  public:

@@ -26,6 +26,10 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
     // Once the child is available, this worker's topology has it.
     owner.context_.router.hold_message(child, get_envelope(), std::string(get_fields()));
   }
+  bool renew_lock_plan() override {
+    plan_locks();
+    return true;
+  }
   void on_postponed(const Evaluation& evaluation) override { owner.send_early_answer(*this, evaluation); }
   void on_long_wait(const Wait& wait) override {
     // OpenAttempts has reported the backoff of a retry.
@@ -36,11 +40,21 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   // and so does the gateway if its prepare is lost. Both are true of the send only if all attempts are in one
   // term. So the gateway repeats it instead, as another send.
   bool can_forward() const override { return progress.attempt_count == 0; }
+  void plan_locks() {
+    if (split.remote_pieces.empty()) return;
+    // A decider evaluates its piece again, and could then get other results than the client or another shard
+    // has seen.
+    const bool has_shared_results = !progress.provisional_results.get_view().empty() ||
+                                    (split.exports_results && !is_planted(PlantedBug::export_without_locks));
+    owner.choose_decider(*this, /*may_decide=*/!has_shared_results);
+  }
 
   Origin& owner;
   TransactionSplit split;
   SendProgress progress;
   ShardId decider = 0;
+  // As in PrepareRequest.
+  uint32_t decider_access_rate = 0;
   // To the leader of a remote piece.
   Duration longest_round_trip{0};
   // DecideRequest::refusal.
@@ -88,12 +102,7 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
     return true;
   }
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
-  // A decider evaluates its piece again, and could then get other results than the client or another shard
-  // has seen.
-  const bool has_shared_results =
-      !piece->progress.provisional_results.get_view().empty() ||
-      (piece->split.exports_results && !is_planted(PlantedBug::export_without_locks));
-  if (!piece->split.remote_pieces.empty()) choose_decider(*piece, /*may_decide=*/!has_shared_results);
+  piece->plan_locks();
   // A wide read would find an older holder on some shard in almost every attempt, and each abort wastes the
   // locks that it has on the others. So it counts as older than the transactions that are in flight when it
   // starts.
@@ -171,38 +180,24 @@ Duration Origin::get_batch_period(const OriginPiece& piece) const {
 
 void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
   const ClusterView& cluster_view = context_.cluster_view;
-  // Only the decider takes no locks, so the hottest shard should decide. Among equals, the farthest one does:
-  // its replication then overlaps the return of its decision.
-  const auto get_rank = [&](ShardId shard, uint32_t exact_access_rate) {
-    const bool is_lagging =
-        cluster_view.get_leader(shard).status.is_lagging && exact_access_rate < kChainAccessRate;
-    return std::tuple(shard != shard_ || may_decide, cluster_view.can_decide(shard, context_.clock.now),
-                      !is_lagging, context_.options.scheduling.hot_decider ? exact_access_rate : 0,
+  // Among equals, the farthest shard decides: its replication then overlaps the return of its decision.
+  const auto get_rank = [&](ShardId shard, const Contention& contention) {
+    return std::tuple(shard != shard_ || may_decide, rank_decider(context_, shard, contention),
                       shard != shard_, cluster_view.get_round_trip_to_leader(shard));
   };
-  // An origin that decides replicates only after the votes have returned, which costs a second round trip.
-  // A delta lock delays each read that arrives during its round trip, by more than half of one. That costs
-  // more from about five reads a second, or if they hold locks elsewhere while they wait.
-  constexpr uint32_t kBreakEvenAccessRate = 5;
-  uint32_t exact_access_rate = 0;
-  for (const PieceOperation& operation : piece.content.operations) {
-    const HotPartition hot = cluster_view.get_hot_partition(operation.partition_name.stored_hash);
-    if (operation.is_exact() || hot.has_cross_shard_reads ||
-        hot.exact_accesses_per_second >= kBreakEvenAccessRate)
-      exact_access_rate = std::max(exact_access_rate, hot.exact_accesses_per_second);
-  }
   piece.decider = shard_;
-  auto best_rank = get_rank(shard_, exact_access_rate);
+  auto best_rank = get_rank(shard_, measure_contention(cluster_view, piece.content));
   LockPlan& plan = piece.lock_plan;
   for (const RemotePiece& remote : piece.split.remote_pieces) {
     piece.longest_round_trip =
         std::max(piece.longest_round_trip, cluster_view.get_round_trip_to_leader(remote.shard));
-    if (const auto rank = get_rank(remote.shard, remote.exact_access_rate); rank > best_rank) {
+    if (const auto rank = get_rank(remote.shard, remote.contention); rank > best_rank) {
       best_rank = rank;
       piece.decider = remote.shard;
     }
   }
-  plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay();
+  piece.decider_access_rate = std::get<DeciderRank>(best_rank).access_rate;
+  plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay(!piece.split.is_write);
   plan.takes_locks = piece.decider != shard_;
   plan.is_preliminary = !plan.takes_locks;
   plan.is_cross_shard_read = !piece.split.is_write;
@@ -384,7 +379,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .send = piece.send};
   const auto make_prepare_request = [&](const RemotePiece& remote) {
     return PrepareRequest{attempt, remote.make_request(piece.lock_plan),
-                          static_cast<uint32_t>(piece.longest_round_trip.count())};
+                          static_cast<uint32_t>(piece.longest_round_trip.count()), piece.decider_access_rate};
   };
   ExpectedVoters other_voters;
   for (const RemotePiece& remote : split.remote_pieces) {

@@ -1,5 +1,7 @@
 #include "protocol/commit/participant.h"
 
+#include "protocol/commit/decider_rank.h"
+
 namespace tideline {
 namespace {
 
@@ -21,9 +23,18 @@ struct Participant::ParticipantPiece final : Piece, Recycled<ParticipantPiece> {
     owner.context_.reporter.report_wait(send, owner.shard_, wait);
   }
   void on_aborted(const PieceAbort& abort) override { owner.vote_to_abort(attempt, abort); }
+  void on_first_wait() override {
+    entry.attempt = attempt.id;
+    entry.piece = this;
+    owner.blocked_pieces_.insert(entry);
+  }
+  bool renew_lock_plan() override { return !owner.should_decide(*this); }
 
   Participant& owner;
   Attempt attempt;
+  // As in PrepareRequest.
+  uint32_t decider_access_rate = 0;
+  BlockedPiece entry;
 };
 
 bool Participant::handle_prepare_request(const PrepareRequest& request, std::string_view fields) {
@@ -36,19 +47,28 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
   piece->keep_message({get_message_type<PrepareRequest>(), shard_}, fields);
   if (!piece->decode_content(request.piece, fields)) return false;
   piece->send = attempt.send;
+  piece->decider_access_rate = request.decider_access_rate;
   const ClusterView& cluster_view = context_.cluster_view;
   const Duration elapsed_time = cluster_view.get_round_trip_to_leader(attempt.id.origin) / 2;
-  piece->lock_plan = {
-      .priority = {attempt.start_timestamp, attempt.id},
-      .takes_locks = true,
-      .lock_duration = get_vote_delay() + std::max(cluster_view.get_round_trip_to_leader(attempt.decider),
-                                                   Duration(request.longest_round_trip_us) - elapsed_time),
-      .holds_locks_elsewhere = attempt.vote_count > 1,
-      .is_cross_shard_read = attempt.is_read_only,
-      .intends_to_write = request.piece.intends_to_write,
-      .priority_boost_us = request.piece.priority_boost_us};
+  piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
+                      .takes_locks = true,
+                      .lock_duration = get_vote_delay(attempt.is_read_only) +
+                                       std::max(cluster_view.get_round_trip_to_leader(attempt.decider),
+                                                Duration(request.longest_round_trip_us) - elapsed_time),
+                      .holds_locks_elsewhere = attempt.vote_count > 1,
+                      .holds_locks_on_punctual_shard = attempt.vote_count > 1,
+                      .is_cross_shard_read = attempt.is_read_only,
+                      .intends_to_write = request.piece.intends_to_write,
+                      .priority_boost_us = request.piece.priority_boost_us};
   executor_.submit_piece(std::move(piece));
   return true;
+}
+
+bool Participant::should_decide(const ParticipantPiece& piece) const {
+  const Contention contention = measure_contention(context_.cluster_view, piece.content);
+  const DeciderRank rank = rank_decider(context_, shard_, contention);
+  return !piece.attempt.is_read_only && contention.is_exact && rank.is_punctual &&
+         rank.access_rate >= kContendedAccessRate && rank.access_rate / 2 > piece.decider_access_rate;
 }
 
 Vote Participant::make_vote(const Evaluation& evaluation) const {
@@ -101,7 +121,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   vote.has_empty_id_partition = evaluation.has_empty_id_partition;
   vote.has_primary_rows = piece.content.has_primary_rows;
   vote.secondary_row_count = piece.content.secondary_row_count;
-  if (lag_monitor_.is_lagging()) {
+  if (withholds_vote(attempt.is_read_only)) {
     prepared.withholds_messages = true;
     prepared.withholding_start = context_.clock.now;
     prepared.dependencies.add_position(prepared.position);
@@ -193,6 +213,9 @@ void Participant::finish_attempt(const Decision& decision) {
   if (const Prepared* prepared = prepared_.find_object(decision.attempt)) {
     apply_decision(*prepared, decision);
     prepared_.erase_object(*prepared);
+  } else if (decision.kind == Decision::Kind::kAbort) {
+    const auto blocked = blocked_pieces_.find(BlockedPiece{.attempt = decision.attempt});
+    if (blocked != blocked_pieces_.end()) executor_.remove_piece(*blocked->piece);
   }
   if (decision.kind == Decision::Kind::kCommit)
     acknowledgements_.add_decision(decision, builder_.take_position());

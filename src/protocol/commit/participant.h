@@ -80,7 +80,9 @@ class Participant {
   }
   // Returns how long a prepare that is logged now is expected to withhold its messages. Its locks last that
   // much longer. If they counted as overdue instead, no lock queue would form, and readers would starve.
-  Duration get_vote_delay() const { return lag_monitor_.is_lagging() ? lag_monitor_.get_lag() : Duration(0); }
+  Duration get_vote_delay(bool is_read_only) const {
+    return withholds_vote(is_read_only) ? lag_monitor_.get_lag() : Duration(0);
+  }
   // For a new leader: takes the locks of an open record again.
   void restore_record(RecordId id, const PrepareRecord& record);
 
@@ -94,7 +96,18 @@ class Participant {
  private:
   struct ParticipantPiece;
   using PreparedList = IntrusiveList<Prepared, Prepared>;
+  // A piece that has not voted, because it waits.
+  struct BlockedPiece : SetHook {
+    bool operator<(const BlockedPiece& other) const { return attempt < other.attempt; }
 
+    AttemptId attempt;
+    Piece* piece = nullptr;
+  };
+
+  // Nothing builds on the vote of a read, and withholding it would prolong the read's locks on other shards.
+  bool withholds_vote(bool is_read_only) const { return lag_monitor_.is_lagging() && !is_read_only; }
+  // True if the origin would now make this shard the decider of `piece`, by a margin that no noise explains.
+  bool should_decide(const ParticipantPiece& piece) const;
   Prepared& take_locks(RecordId id, const PrepareRecord& record,
                        const std::optional<KeyDeferral>& key_deferral, Duration lock_duration);
   Vote make_vote(const Evaluation& evaluation) const;
@@ -117,6 +130,7 @@ class Participant {
   Admission& admission_;
   OpenAttempts& open_attempts_;
   AcknowledgementQueue acknowledgements_;
+  IntrusiveMultiset<BlockedPiece> blocked_pieces_;
   AttemptTable<Prepared> prepared_;
   // Each Prepared is in one of these four lists. This one waits for its record to be durable.
   PreparedList withholding_;

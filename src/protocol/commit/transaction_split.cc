@@ -69,6 +69,7 @@ class Splitter {
                                write_varint(index_bytes.data(), index) - index_bytes.data());
     remote_->operations.append(operation_start, decoder.get_remainder().data() - operation_start);
     split_.are_remote_pieces_predictable &= is_predictable;
+    remote_->contention.is_exact |= operation.is_exact();
     split_.has_remote_exact_access |= operation.is_exact();
     if (!operation.expressions.empty()) record_remote_expressions(operation);
     const bool is_misrouted_look_up = operation.kind == OperationKind::kLookUp;
@@ -124,7 +125,8 @@ class Splitter {
     if (remote_ == split_.remote_pieces.end())
       remote_ = &split_.remote_pieces.emplace_back(RemotePiece{shard});
     const HotPartition hot = cluster_view_.get_hot_partition(partition_.stored_hash);
-    remote_->exact_access_rate = std::max(remote_->exact_access_rate, hot.exact_accesses_per_second);
+    remote_->contention.access_rate =
+        std::max(remote_->contention.access_rate, hot.exact_accesses_per_second);
     split_.has_remote_batched_reads |= hot.batches_reads;
   }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "model/topology.h"
+#include "protocol/commit/decider_rank.h"
 #include "protocol/execution/piece.h"
 #include "protocol/messages/commit.h"
 #include "protocol/messaging/cluster_view.h"
@@ -12,8 +13,7 @@ namespace tideline {
 
 struct RemotePiece {
   ShardId shard = 0;
-  // That of its hottest partition, from ClusterView::get_exact_access_rate.
-  uint32_t exact_access_rate = 0;
+  Contention contention;
   // Concatenated pairs of an operation index and an Operation.
   std::string operations;
   ShardRequestId request_id;

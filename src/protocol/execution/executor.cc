@@ -20,6 +20,7 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Clu
       observer_(builder.get_shard(), options, clock, tracker, cluster_view, overlay_, write_sets_),
       evaluator_(piece_loader_, observer_, KeylessEvaluator(overlay_, reader), digest_salt,
                  [this] { return read_time(); }),
+      hot_partitions_(cluster_view.get_hot_partitions(builder.get_shard())),
       scheduler_(options, clock, cluster_view, counters, overlay_, evaluator_, piece_loader_, load_budget_,
                  hot_partitions_) {}
 

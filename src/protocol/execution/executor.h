@@ -22,6 +22,7 @@ class Executor {
   void submit_piece(std::unique_ptr<Piece> piece) {
     submit_piece(std::move(piece), clock_.now, clock_.now + options_.lock_timeout);
   }
+  void remove_piece(Piece& piece) { scheduler_.destroy_piece(piece); }
   // Destroys the waiting pieces for which `take_piece` returns true.
   void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece) { scheduler_.remove_pieces(take_piece); }
   // From now on, every piece that uses another partition, waiting or new, gets Piece::on_misrouted.

@@ -22,6 +22,19 @@ constexpr size_t kMaxPublishedCount = 64;
 
 }  // namespace
 
+HotPartitions::HotPartitions(std::span<const HotPartition> previous_list)
+    : has_counts_(!previous_list.empty()) {
+  // Far above any real rate, and low enough that a count cannot overflow.
+  constexpr uint32_t kMaxAccessRate = 100'000'000;
+  for (const HotPartition& partition : previous_list) {
+    const int32_t cross_shard_count = partition.has_cross_shard_reads ? kCrossShardReadWeight : 0;
+    const auto access_rate =
+        static_cast<int32_t>(std::min(partition.exact_accesses_per_second, kMaxAccessRate));
+    get_slot(partition.partition_hash) = {partition.partition_hash,
+                                          access_rate * kCountPerRate + cross_shard_count, cross_shard_count};
+  }
+}
+
 void HotPartitions::record_exact_access(uint64_t partition_hash, bool is_cross_shard_read) {
   count_pending_access();
   prefetch_object(&get_slot(partition_hash));

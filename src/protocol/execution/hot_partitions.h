@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/messages/status.h"
@@ -11,6 +12,9 @@ namespace tideline {
 
 class HotPartitions {
  public:
+  // Continues from the list of the shard's previous leader, so that a hot partition stays hot.
+  explicit HotPartitions(std::span<const HotPartition> previous_list = {});
+
   // `is_cross_shard_read` is true if the access is part of a read-only transaction with other shards.
   void record_exact_access(uint64_t partition_hash, bool is_cross_shard_read);
   // A writer of the partition has had to wait for a reader, or has lost a conflict with one.

@@ -15,11 +15,6 @@ namespace tideline {
 struct PieceOperation : Operation {
   explicit PieceOperation(uint16_t index = 0) : index(index) {}
 
-  // True for an operation that conflicts with deltas.
-  bool is_exact() const {
-    return kind != OperationKind::kAdd && kind != OperationKind::kStampedPut &&
-           kind != OperationKind::kCheckCondition;
-  }
   bool reads_item() const {
     if (kind == OperationKind::kCheckCondition) return false;
     return !is_range() && (!is_write() || kind == OperationKind::kAdd || kind == OperationKind::kAppend);
@@ -106,6 +101,8 @@ struct LockPlan {
   bool is_preliminary = false;
   // Other pieces of the transaction may hold locks, so its waits can deadlock.
   bool holds_locks_elsewhere = false;
+  // Some of those may be on shards that do not lag, which a long wait would stall.
+  bool holds_locks_on_punctual_shard = false;
   // The transaction has other pieces, and none writes.
   bool is_cross_shard_read = false;
   // Transaction::intends_to_write.
@@ -137,6 +134,11 @@ class Piece : public Waiter, public ListHook<Piece> {
   // The piece has a verdict, but must wait for its start time, an older piece or readers. It is evaluated
   // again later.
   virtual void on_postponed(const Evaluation& /*evaluation*/) {}
+  // The piece is about to wait for the first time.
+  virtual void on_first_wait() {}
+  // The piece has waited for locks, and is about to run again. Its keys may have turned out to be hot, so
+  // that it should decide instead of taking locks. Returns false if its attempt must be repeated for that.
+  virtual bool renew_lock_plan() { return true; }
   // The piece has waited for at least ProtocolOptions::get_min_reported_wait. `wait` lacks its shard.
   virtual void on_long_wait(const Wait& /*wait*/) {}
   // False if the shard's next leader cannot take over the piece, which is then aborted.

@@ -67,6 +67,12 @@ void Scheduler::run_pieces() {
 void Scheduler::run_woken_pieces() {
   WaiterList batch;
   batch.swap(woken_);
+  for (auto next = batch.begin(); next != batch.end();) {
+    auto& piece = static_cast<Piece&>(*next++);
+    const WaitState& state = *piece.wait_state_;
+    if ((state.has_waited_for_holders || state.has_followed) && !piece.renew_lock_plan())
+      abort_on_conflict(piece, clock_.now);
+  }
   const auto get_order = [](const Waiter& waiter) {
     const LockPlan& plan = static_cast<const Piece&>(waiter).lock_plan;
     return std::pair(plan.takes_locks, plan.priority.start_timestamp);
@@ -257,8 +263,13 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   if (!locks.get_holders(LockMode::kRead).empty()) record_delay_by_reader(piece);
   const Time overdue_time = get_overdue_time(locks, mode);
   const bool is_overdue = overdue_time <= clock_.now;
-  if (plan.holds_locks_elsewhere && (is_overdue || !locks.outranks_holders(plan.priority, mode)))
-    return abort_on_conflict(piece, locks.get_last_expected_release(mode));
+  // The holders on a lagging shard are not overdue, because their expected release includes the lag.
+  const Time release_time = locks.get_last_expected_release(mode);
+  const bool spreads_lag =
+      plan.holds_locks_on_punctual_shard && release_time > clock_.now + get_grace_period();
+  if (plan.holds_locks_elsewhere &&
+      (is_overdue || spreads_lag || !locks.outranks_holders(plan.priority, mode)))
+    return abort_on_conflict(piece, release_time);
   if (is_overdue && !admit_stalled_piece(piece, Cause::kLockTimeout)) return;
 
   WaitState& state =
@@ -283,7 +294,7 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   }
   state.queue_entry.join_queues();
   if (!needs_all_holders_gone || is_request_key) state.queue_entry.request_exclusion(key);
-  state.queue_entry.estimate_start(locks.get_last_expected_release(mode));
+  state.queue_entry.estimate_start(release_time);
 }
 
 void Scheduler::record_delay_by_reader(Piece& piece) {
@@ -297,7 +308,10 @@ void Scheduler::record_delay_by_reader(Piece& piece) {
 }
 
 WaitState& Scheduler::begin_wait(Piece& piece, Cause timeout_cause, Time wakeup_time) {
-  if (piece.wait_state_ == nullptr) piece.wait_state_ = std::make_unique<WaitState>(piece);
+  if (piece.wait_state_ == nullptr) {
+    piece.wait_state_ = std::make_unique<WaitState>(piece);
+    piece.on_first_wait();
+  }
   WaitState& state = *piece.wait_state_;
   state.timeout_cause = timeout_cause;
   state.wait_start = clock_.now;

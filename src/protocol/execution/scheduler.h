@@ -4,9 +4,10 @@
 //  - A piece that would take a lock first waits behind the oldest queued piece that it would delay, but only
 //    once. So readers and writers of a hot key alternate in batches.
 //  - Wait-die prevents deadlocks: a piece whose transaction holds locks elsewhere waits only for holders that
-//  it
-//    outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
-//    retries.
+//    it outranks and that do not lag, and behind a queued piece only for a limited time. Otherwise it aborts,
+//    and its origin retries.
+//  - A piece that has waited chooses its decider again, so a queue on a hot key does not drain at one piece
+//    per round trip.
 //  - A write waits for an older interactive transaction that has read its key (write_intents.h,
 //  priority_reservations.h).
 //  - A piece that lacks memory for its loads waits for the overdraft permit (load_budget.h).
@@ -50,6 +51,8 @@ class Scheduler {
   void submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline);
   void run_pieces();
   void run_timers();
+  // Not while a piece runs.
+  void destroy_piece(Piece& piece);
   // Destroys the pieces for which `take_piece` returns true.
   void remove_pieces(absl::FunctionRef<bool(Piece&)> take_piece);
   // See PriorityReservations::record_commit.
@@ -91,7 +94,6 @@ class Scheduler {
   // Passes the duration since begin_wait to the piece, once that adds up to a long wait.
   void end_wait(WaitState& state);
   void abort_on_conflict(Piece& piece, Time conflict_end);
-  void destroy_piece(Piece& piece);
 
   const ProtocolOptions& options_;
   WorkerClock& clock_;

@@ -123,7 +123,14 @@ struct PrepareRequest {
   PieceRequest piece;
   // The origin's longest round trip to a shard of the attempt, which the decision cannot precede.
   uint32_t longest_round_trip_us = 0;
-  TIDELINE_FIELDS(attempt, piece, longest_round_trip_us)
+  // DeciderRank::access_rate of the decider.
+  uint32_t decider_access_rate = UINT32_MAX;
+
+  [[maybe_unused]] static constexpr const char* kFieldNames = "attempt, piece, longest_round_trip_us";
+  void visit_fields(auto& visit) {
+    visit(attempt, piece, longest_round_trip_us);
+    if (visit.has_version(kVersion6)) visit(decider_access_rate);
+  }
 };
 
 // The leader to which an origin has sent a PrepareRequest.

@@ -26,6 +26,7 @@ bool ClusterView::record_leader(NodeId sender, const LeaderStatus& status, Time 
     const bool follows_handover = leader.status.is_handing_over && leader.status.term + 1 == status.term;
     if (is_new_term && !follows_handover) leader.last_failed_term = status.term - 1;
     leader.node = sender;
+    lagging_shard_count_ += int{status.is_lagging} - int{leader.status.is_lagging};
     leader.status = status;
     leader.last_heard = now;
     if (is_new_term) leader.successor_expiry = Time::min();
@@ -48,11 +49,19 @@ void ClusterView::forget_leader(ShardId shard, Term term) {
 
 void ClusterView::record_hot_partitions(const HotPartitionList& list) {
   for (const HotPartition& partition : hot_partitions_[list.shard]) {
-    hot_partitions_by_hash_.erase(partition.partition_hash);
+    const auto entry = hot_partitions_by_hash_.find(partition.partition_hash);
+    if (entry != hot_partitions_by_hash_.end() && entry->second.publisher == list.shard)
+      hot_partitions_by_hash_.erase(entry);
   }
   hot_partitions_[list.shard] = list.partitions;
+  // After a split, the parent publishes a decaying count beside that of the child, so the higher one counts.
+  const auto get_rank = [](const HotPartition& partition) {
+    return std::pair(partition.exact_accesses_per_second, partition.has_cross_shard_reads);
+  };
   for (const HotPartition& partition : list.partitions) {
-    hot_partitions_by_hash_[partition.partition_hash] = partition;
+    const auto [entry, is_new] = hot_partitions_by_hash_.try_emplace(partition.partition_hash);
+    if (is_new || get_rank(partition) > get_rank(entry->second.partition))
+      entry->second = {partition, list.shard};
   }
 }
 

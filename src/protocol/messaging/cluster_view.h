@@ -65,6 +65,7 @@ class ClusterView {
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;
   }
+  bool has_lagging_shard() const { return lagging_shard_count_ > 0; }
   // Returns the highest clock in the leaders' statuses.
   uint64_t get_highest_clock() const { return highest_clock_; }
   // Forgets the clocks of replaced leaders, which no shard may ever reach.
@@ -74,7 +75,11 @@ class ClusterView {
   // The result has no accesses if the partition is not hot.
   HotPartition get_hot_partition(uint64_t partition_hash) const {
     const auto entry = hot_partitions_by_hash_.find(partition_hash);
-    return entry == hot_partitions_by_hash_.end() ? HotPartition{partition_hash} : entry->second;
+    return entry == hot_partitions_by_hash_.end() ? HotPartition{partition_hash} : entry->second.partition;
+  }
+  // Returns the last list that a leader of `shard` has published.
+  std::span<const HotPartition> get_hot_partitions(ShardId shard) const {
+    return shard < hot_partitions_.size() ? hot_partitions_[shard] : std::span<const HotPartition>();
   }
   uint32_t get_exact_access_rate(uint64_t partition_hash) const {
     return get_hot_partition(partition_hash).exact_accesses_per_second;
@@ -101,12 +106,18 @@ class ClusterView {
   Duration get_max_normal_round_trip() const { return max_normal_round_trip_; }
 
  private:
+  struct HotEntry {
+    HotPartition partition;
+    ShardId publisher = 0;
+  };
+
   Duration silence_timeout_;
   std::vector<Leader> leaders_;
   Leader no_leader_;
   uint64_t highest_clock_ = 0;
+  int lagging_shard_count_ = 0;
   std::vector<std::vector<HotPartition>> hot_partitions_;
-  absl::flat_hash_map<uint64_t, HotPartition> hot_partitions_by_hash_;
+  absl::flat_hash_map<uint64_t, HotEntry> hot_partitions_by_hash_;
   std::vector<LinkState> links_;
   std::vector<Duration> normal_round_trips_;
   Duration max_normal_round_trip_{0};
