@@ -141,5 +141,31 @@ TEST_P(TopologyChangeTest, EveryChangeAppliesOnceAndReachesEveryNode) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TopologyChangeTest, testing::Range(1, 13));
 
+class TopologyOnFullDisk : public Scenario {};
+
+TEST_F(TopologyOnFullDisk, ChangeIsConfirmedWhileOtherWritesAreRefused) {
+  for (const DiskSpace space : {DiskSpace::kLow, DiskSpace::kExhausted, DiskSpace::kFull}) {
+    cluster_->set_disk_space(kOregon, space);
+    run_for(500ms);
+    EXPECT_THAT(await_answer(submit_transaction(kTokyo, {make_add(virginia_wallet_, 1)})),
+                StartsWith("aborted overloaded"));
+    const auto index = static_cast<size_t>(space);
+    const auto drain = [&](Topology& topology) {
+      topology.nodes[index].is_draining = true;
+      return absl::OkStatus();
+    };
+    TopologyUpdate update("cluster", cluster_->get_topology(), drain, index);
+    std::optional<absl::Status> result;
+    // The read and the write.
+    for (int count = 0; count < 2; ++count) {
+      const SendHandle send = cluster_->submit_transaction(kTokyo, update.make_transaction());
+      ASSERT_THAT(await_answer(send), StartsWith("committed"));
+      result = update.handle_answer(send->final.value().answer);
+    }
+    EXPECT_EQ(result, absl::OkStatus());
+  }
+  cluster_->set_disk_space(kOregon, DiskSpace::kSufficient);
+}
+
 }  // namespace
 }  // namespace tideline::sim

@@ -206,7 +206,7 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
 bool Origin::lacks_disk_space(const OriginPiece& piece) const {
   const TransactionSplit& split = piece.split;
   const auto lacks_space = [&](ShardId shard) { return admission_.lacks_disk_space(shard, split.adds_data); };
-  return split.is_write &&
+  return split.is_write && !split.is_system_write &&
          (lacks_space(shard_) || std::ranges::any_of(split.remote_pieces, lacks_space, &RemotePiece::shard));
 }
 

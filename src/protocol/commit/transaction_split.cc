@@ -48,9 +48,8 @@ class Splitter {
     const char* const operation_start = decoder.get_remainder().data();
     if (!decoder.read(operation) || !is_executable(operation, allows_look_up)) return false;
     split_.is_write |= operation.is_write();
-    // An operator must be able to add a node while disks are short of space.
-    split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete &&
-                        !is_system_partition(operation.partition);
+    split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
+    split_.is_system_write |= operation.is_write() && is_system_partition(operation.partition);
     if (!are_equal_bytes(operation.partition, partition_.name))
       select_partition(PartitionName(operation.partition));
     if (index == 0) {

@@ -38,6 +38,8 @@ struct TransactionSplit {
   bool is_write = false;
   // It has a write other than a delete.
   bool adds_data = false;
+  // It writes the topology. Only such a write can move copies off a full disk, so no disk refuses it.
+  bool is_system_write = false;
   // It has an operation that conflicts with deltas on a remote shard.
   bool has_remote_exact_access = false;
   // A remote partition has HotPartition::batches_reads.
