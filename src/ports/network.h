@@ -41,6 +41,9 @@ struct LinkState {
   NodeId relay = kNoNode;
   Liveness liveness = Liveness::kAlive;
   Time liveness_changed_at = Time::min();
+  // The number of the peer's processes that this process has heard. It reveals a restart that was too fast to
+  // disconnect the link.
+  uint32_t process_count = 0;
 };
 
 }  // namespace tideline

@@ -215,6 +215,16 @@ TEST_F(NodeWithFourShards, OnlyTheFirstTwoCrashesOfAFlappingNodeInterruptItsShar
   EXPECT_EQ(count_shards(kVirginia), 4);
 }
 
+TEST_F(NodeWithFourShards, CrashesCauseProbationEvenIfTheRestartsAreImmediate) {
+  restart_after(10ms);
+  run_for(8s);
+  EXPECT_EQ(count_shards(kVirginia), 4);
+  restart_after(10ms);
+  run_for(20s);
+  EXPECT_EQ(count_shards(kVirginia), 0);
+  wait_until([&] { return count_shards(kVirginia) == 4; });
+}
+
 TEST_F(NodeWithFourShards, PlannedRestartsAndOutagesOfThePeersOwnNetworkCauseNoProbation) {
   for (int count = 0; count < 3; ++count) {
     const LinkFaultId fault = add_link_fault({.loss_rate = 1});

@@ -31,12 +31,19 @@ void PeerHealth::update_nodes() {
       peer.failure_count /= 2;
       peer.decay_time = now_ + kFailureHalfLife;
     }
-    if (cluster_view_.is_reachable(node)) {
+    const uint32_t previous_count =
+        std::exchange(peer.process_count, cluster_view_.get_link(node).process_count);
+    // A supervisor can restart a node before its link times out.
+    const bool has_restarted_undetected =
+        peer.process_count != previous_count && previous_count > peer.failed_process_count;
+    if (cluster_view_.is_reachable(node) && !has_restarted_undetected) {
       if (cluster_view_.get_link(node).liveness == Liveness::kAlive) peer.was_leading = is_leading[node];
       continue;
     }
-    if (std::exchange(peer.was_leading, false) && !is_cut_off() && peer.failure_count++ == 0)
-      peer.decay_time = now_ + kFailureHalfLife;
+    if (std::exchange(peer.was_leading, false) && !is_cut_off()) {
+      peer.failed_process_count = previous_count;
+      if (peer.failure_count++ == 0) peer.decay_time = now_ + kFailureHalfLife;
+    }
     // Each absence restarts the probation, so that it ends only after an uninterrupted run.
     if (peer.failure_count >= 2) {
       peer.probation_end =

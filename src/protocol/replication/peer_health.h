@@ -34,6 +34,9 @@ class PeerHealth {
     // It led a shard when it was last heard. A planned stop hands all of them over before.
     bool was_leading = false;
     int failure_count = 0;
+    // LinkState::process_count at the last update, and before the last failure, which must count only once.
+    uint32_t process_count = 0;
+    uint32_t failed_process_count = 0;
     // When failure_count is next halved.
     Time decay_time;
     Time probation_end = Time::min();

@@ -20,6 +20,8 @@ class PeerChannel {
     if (process != process_ && sent_at >= selected_at_) select_process(process, now);
   }
 
+  uint32_t count_processes() const { return static_cast<uint32_t>(received_counts_.size()); }
+
   DataHeader make_header(Lane lane) { return {process_, lane, ++sent_counts_[static_cast<size_t>(lane)]}; }
   // Returns false if the frame is not of the chosen process, or if it or a later one of its lane was
   // accepted.

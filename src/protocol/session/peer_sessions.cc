@@ -160,7 +160,10 @@ void PeerSessions::send_due_hello(NodeId peer, Time now) {
 
 void PeerSessions::publish_links(Time now) {
   std::vector<LinkState> links = link_monitor_.update_links(now);
-  for (NodeId node = 0; node < links.size(); ++node) failure_detector_.describe_link(node, links[node]);
+  for (NodeId node = 0; node < links.size(); ++node) {
+    failure_detector_.describe_link(node, links[node]);
+    links[node].process_count = channels_[node].count_processes();
+  }
   host_.update_links(links, clock_guard_.update_estimate(now, host_.get_wall_clock()));
 }
 
