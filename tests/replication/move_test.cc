@@ -244,6 +244,24 @@ TEST_F(Move, RepairsAShardThatHasOneCopyAndAnArbiter) {
   deposit_one();
 }
 
+// Voters need different sites, so the arbiter has to give way, whether or not it is the target.
+TEST_F(Move, EndsAtTheSiteOfTheArbiter) {
+  start_checked_load();
+  get_node(kFrankfurt).crash_process();
+  for (const bool is_target_the_arbiter : {true, false}) {
+    run_for(8s);
+    const PlacementStatus placement = get_placement();
+    const auto arbiter = std::ranges::find_if(
+        placement.voters, [&](NodeId node) { return std::ranges::count(placement.copies, node) == 0; });
+    ASSERT_NE(arbiter, placement.voters.end());
+    const NodeId target = (*arbiter + (is_target_the_arbiter ? 0 : kSiteCount)) % (2 * kSiteCount);
+    move_copies({kVirginia, target, kFrankfurt});
+    deposit_one();
+  }
+  run_for(8s);
+  EXPECT_THAT(get_placement().voters, Not(testing::Contains(kFrankfurt)));
+}
+
 TEST_F(Move, ReleasesACopyThatWasDownMeanwhile) {
   get_node(kFrankfurt).crash_process();
   move_copies({kVirginia, kOregon, kTokyo});

@@ -72,6 +72,9 @@ void LeaderQuorum::plan_move(MoveProgress progress) {
   if (is_membership_durable() && std::ranges::count(get_membership().list_voter_nodes(), context_.node) == 0)
     replica_.incarnation.record_release({builder_.get_term(), get_last_change_index()});
   progress.is_membership_stable &= is_membership_durable() && !get_membership().is_joint();
+  if (const NodeId learner = get_membership().get_learner();
+      learner == context_.node || (progress.has_learner_caught_up && progress.is_learner_healthy))
+    placement_.record_ready_learner(learner);
   std::optional<CopyChange> change = plan_copy_change(context_, replica_.shard, get_membership(), progress);
   if (!change) return;
   Membership next = get_membership();

@@ -66,7 +66,7 @@ class LeaderQuorum {
   // The first entry is the leader's own.
   std::vector<VoterProgress> progress_;
   std::map<NodeId, Time> contact_times_;
-  VoterPlacement placement_{context_, contact_times_};
+  VoterPlacement placement_{context_, replica_.shard, contact_times_};
   // The result of plan_move, until an epoch logs it.
   std::optional<Membership> planned_move_;
   EpochIndex counted_watermark_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <tuple>
 
 namespace tideline {
 namespace {
@@ -36,6 +37,22 @@ bool VoterPlacement::is_absent(NodeId node) const {
          std::max(term_start_, get_last_contact(node)) <= context_.clock.now - context_.options.arbiter_delay;
 }
 
+bool VoterPlacement::conflicts_with_learner(const Membership& membership, VoterSlot slot,
+                                            NodeId arbiter) const {
+  const Topology& topology = context_.topology;
+  const NodeId learner = membership.get_learner();
+  // The learner can take `slot` itself if the copy of that slot is outgoing.
+  return arbiter < topology.nodes.size() && topology.find_replica_index(shard_, learner) >= 0 &&
+         topology.find_replica_index(shard_, membership.copies[slot]) >= 0 &&
+         topology.nodes[arbiter].site == topology.nodes[learner].site;
+}
+
+bool VoterPlacement::blocks_ready_learner(const Membership& membership, VoterSlot slot,
+                                          NodeId arbiter) const {
+  return ready_learner_ == membership.get_learner() && conflicts_with_learner(membership, slot, arbiter) &&
+         has_recent_contact(ready_learner_);
+}
+
 std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership, VoterSlot slot) const {
   const Topology& topology = context_.topology;
   if (!membership.has_only_nodes_below(topology.nodes.size())) return {};
@@ -47,14 +64,15 @@ std::vector<NodeId> VoterPlacement::list_candidates(const Membership& membership
       return copy == node || (topology.nodes[copy].site == site && site != absent_site);
     };
     if (topology.nodes[node].may_be_arbiter() && context_.cluster_view.is_reachable(node) &&
-        !context_.peer_health.is_on_probation(node) &&
+        !context_.peer_health.is_on_probation(node) && !blocks_ready_learner(membership, slot, node) &&
         std::ranges::none_of(list_slot_copies(membership), excludes_node))
       candidates.push_back(node);
   }
   // What has stopped the copy may stop the rest of its site too.
   std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
-    return std::pair(topology.nodes[node].site == absent_site,
-                     context_.cluster_view.get_normal_round_trip(node));
+    return std::tuple(conflicts_with_learner(membership, slot, node),
+                      topology.nodes[node].site == absent_site,
+                      context_.cluster_view.get_normal_round_trip(node));
   });
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   return candidates;
@@ -65,6 +83,12 @@ std::vector<NodeId> VoterPlacement::update_placement(const Membership& membershi
   std::vector<NodeId> nodes = membership.list_arbiters();
   const bool has_arbiter = !nodes.empty() || membership.has_displaced_voter();
   std::erase_if(nodes, [&](NodeId node) { return !context_.topology.has_node(node); });
+  // A change that the two other copies cannot complete would only add the arbiter to every quorum. They need
+  // a direct link, since no relay carries epochs.
+  const auto can_store_epochs = [&](NodeId copy) {
+    return has_recent_contact(copy) && (copy == context_.node || context_.cluster_view.is_connected(copy));
+  };
+  const bool has_two_copies = std::ranges::count_if(list_slot_copies(membership), can_store_epochs) >= 2;
   std::optional<VoterSlot> vacant_slot;
   for (VoterSlot slot = 0; slot < kVoterCount; ++slot) {
     const NodeId copy = membership.copies[slot];
@@ -73,18 +97,14 @@ std::vector<NodeId> VoterPlacement::update_placement(const Membership& membershi
     const bool is_leaving = voter < context_.topology.nodes.size() &&
                             (context_.topology.nodes[voter].membership > NodeMembership::kActive ||
                              context_.topology.nodes[voter].is_draining);
-    if (voter != copy && (has_recent_contact(copy) || is_leaving)) {
+    const bool blocks_move = has_two_copies && blocks_ready_learner(membership, slot, voter);
+    if (voter != copy && (has_recent_contact(copy) || is_leaving || blocks_move)) {
       replacement_ = {slot, copy};
       return nodes;
     }
     if (is_absent(voter) && (voter != copy || !has_arbiter)) vacant_slot = slot;
   }
-  // A change that the two other copies cannot complete would only add the arbiter to every quorum. They need
-  // a direct link, since no relay carries epochs.
-  const auto can_store_epochs = [&](NodeId copy) {
-    return has_recent_contact(copy) && (copy == context_.node || context_.cluster_view.is_connected(copy));
-  };
-  if (!vacant_slot || std::ranges::count_if(list_slot_copies(membership), can_store_epochs) < 2) return nodes;
+  if (!vacant_slot || !has_two_copies) return nodes;
   for (const NodeId candidate : list_candidates(membership, *vacant_slot)) {
     nodes.push_back(candidate);
     if (!replacement_ && has_recent_contact(candidate)) replacement_ = {*vacant_slot, candidate};
