@@ -96,7 +96,7 @@ void Gateway::submit_transaction(ClientTag tag, ClientId client, ShardId start_s
   send.origin = context_.options.scheduling.nearest_origin
                     ? choose_origin(start_shard, operation_count, decoder)
                     : start_shard;
-  ++context_.counters.sends;
+  if (!tag.is_internal) ++context_.counters.sends;
   route_submit(send, Submit{.send = {context_.node, worker_index_, send.id},
                             .start_timestamp = send.start_timestamp,
                             .client = client,
@@ -278,7 +278,7 @@ void Gateway::abort_if_prepare_is_lost(Send& send) {
 void Gateway::finish_send(Send& send, Answer answer) {
   answer.is_final = true;
   if (answer.verdict.outcome == Outcome::kAborted) answer.age = send.start_timestamp;
-  context_.counters.count_answer(answer.verdict);
+  if (!send.tag.is_internal) context_.counters.count_answer(answer.verdict);
   // The front end adds its queues and resends, so the request may be slow although this send is not.
   const Duration threshold = context_.options.slow_request_threshold;
   const Duration min_duration =

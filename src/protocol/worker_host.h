@@ -22,6 +22,8 @@ struct ClientTag {
   bool is_final_only = false;
   // The host does not pass it on to the client, so the final answer may have other results.
   bool is_provisional_declined = false;
+  // The node itself has made the send, so the counters of clients' sends omit it.
+  bool is_internal = false;
 };
 
 // These methods must not call back into the worker.

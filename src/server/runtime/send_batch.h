@@ -28,6 +28,8 @@ struct SendBatch {
   // The slots of read-only sends that nobody waits for. The worker cancels them after it has taken `sends`,
   // and before a later batch can reuse a slot.
   std::vector<uint32_t> cancelled_slots;
+  // See ClientTag::is_internal.
+  bool is_internal = false;
 };
 
 }  // namespace tideline

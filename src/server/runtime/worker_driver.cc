@@ -28,7 +28,7 @@ void submit_sends(Worker& worker, const SendBatch& batch) {
     std::string_view transaction;
     TIDELINE_CHECK(decoder.read(header, transaction));
     const ClientTag tag{make_request_key(batch.frontend_index, header.slot), !header.needs_provisional,
-                        header.is_provisional_declined};
+                        header.is_provisional_declined, batch.is_internal};
     worker.submit_transaction(tag, header.client, header.origin, transaction);
   }
   if (batch.cancelled_slots.empty()) return;
