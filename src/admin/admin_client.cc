@@ -26,6 +26,8 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMovePollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+// The read includes a round trip between sites, and may wait for a change.
+constexpr Duration kStoredTopologyTimeout = std::chrono::seconds(10);
 // Several times what an epoch needs to reach every store, at the longest round trip between two regions.
 constexpr Duration kCatchUpTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxReportedCauseCount = 4;
@@ -285,11 +287,16 @@ ClusterStatus AdminClient::wait_until_healthy(Duration timeout, LeaderRequiremen
   return status;
 }
 
-void AdminClient::fetch_moves(ClusterStatus& status) const {
+void AdminClient::fetch_moves(ClusterStatus& status, bool reads_stored_topology) const {
   if (status.shards.empty()) return;
   const auto leader = std::ranges::find(status.nodes, status.shards[0].leader, &NodeReport::name);
   if (leader == status.nodes.end()) return;
-  if (!call_node(*leader, &v1::TopologyAdmin::Stub::GetMoves, {}, status.moves).ok()) status.moves.Clear();
+  v1::GetMovesRequest request;
+  request.set_reads_stored_topology(reads_stored_topology);
+  const grpc::Status result =
+      call_method(create_admin_channel(leader->address, credentials_), &v1::TopologyAdmin::Stub::GetMoves,
+                  request, status.moves, reads_stored_topology ? kStoredTopologyTimeout : kRequestTimeout);
+  if (!result.ok()) status.moves.Clear();
 }
 
 ClusterStatus AdminClient::wait_until_settled(Duration timeout, const std::function<void()>& on_poll) const {
@@ -299,10 +306,12 @@ ClusterStatus AdminClient::wait_until_settled(Duration timeout, const std::funct
     status = assess_health();
     fetch_moves(status);
     std::vector<std::string> causes = status.list_problems();
+    if (causes.empty() && is_settled(status)) fetch_moves(status, /*reads_stored_topology=*/true);
     if (is_settled(status)) return causes;
     std::this_thread::sleep_for(kMovePollInterval);
     std::string summary(absl::StripTrailingAsciiWhitespace(format_move_summary(status)));
     if (summary.empty()) summary = status.moves.planning_obstacle();
+    if (summary.empty() && status.moves.has_controller()) summary = "the topology has just changed";
     causes.push_back(summary.empty() ? "the controller, beside the leader of shard 0, has not answered"
                                      : summary);
     return causes;

@@ -55,7 +55,8 @@ class AdminClient {
       const std::function<void()>& on_poll = [] {}) const;
 
   // Sets status.moves, if the leader of shard 0 is among the nodes of `status` and answers.
-  void fetch_moves(ClusterStatus& status) const;
+  // With `reads_stored_topology`, it knows every change that shard 0 has confirmed before the call.
+  void fetch_moves(ClusterStatus& status, bool reads_stored_topology = false) const;
   // Like wait_until_healthy, and also until no move is in progress or queued.
   ClusterStatus wait_until_settled(
       Duration timeout, const std::function<void()>& on_poll = [] {}) const;

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "admin/node_versions.h"
+#include "model/residency.h"
 #include "protocol/timeouts.h"
 
 namespace tideline {
@@ -215,6 +216,9 @@ std::vector<std::string> ClusterStatus::list_problems() const {
       problems.push_back(
           fmt::format("node {} has yet to learn from {} shards that they do not need it", node.name, count));
     }
+    if (node.status->is_disk_space_low() && !node.status->replicas().empty())
+      problems.push_back(
+          fmt::format("node {} is short of disk space, so its shards refuse new data", node.name));
     list_replica_problems(node, shards, problems);
   }
   if (!has_answer()) return problems;
@@ -227,20 +231,28 @@ std::vector<std::string> ClusterStatus::list_problems() const {
           fmt::format("shard {} has {} of {} replicas", shard.shard, shard.replicas.size(), kReplicaCount));
     }
   }
+  if (topology) std::ranges::move(list_residency_violations(*topology), std::back_inserter(problems));
   return problems;
 }
 
 std::vector<std::string> ClusterStatus::list_warnings() const {
   std::vector<std::string> warnings(moves.delays().begin(), moves.delays().end());
+  for (ShardId shard = 0; topology && shard < topology->shards.size(); ++shard) {
+    const ShardSplit* split = topology->splits.find_split(shard);
+    if (split == nullptr || !topology->shards[shard].is_split_unreported) continue;
+    warnings.push_back(
+        fmt::format("shard {} is from a `tideline split-shard` of shard {} that has not finished; repeat "
+                    "that command if it has failed",
+                    shard, split->parent));
+  }
   for (const NodeReport& node : nodes) {
     if (node.is_drained && node.membership == NodeMembership::kActive) {
       warnings.push_back(fmt::format(
           "node {} is drained; run `tideline remove-node`, or `tideline drain-node --cancel`", node.name));
     }
     if (node.is_inactive()) warnings.push_back(describe_inactive_node(node));
-    if (node.status && node.status->is_disk_space_low())
-      warnings.push_back(
-          fmt::format("node {} is short of disk space, so its shards refuse new data", node.name));
+    if (node.status && node.status->is_disk_space_low() && node.status->replicas().empty())
+      warnings.push_back(fmt::format("node {} is short of disk space, so it gets no copies", node.name));
     if (!node.status || !node.status->has_certificate_remaining_seconds()) continue;
     const std::chrono::seconds remaining_time(node.status->certificate_remaining_seconds());
     if (remaining_time.count() < 0 || remaining_time > kCertificateWarningPeriod) continue;

@@ -89,10 +89,11 @@ struct ClusterStatus {
   bool has_moving_shard() const;
   // False if no node answered, so that nothing is known about the shards.
   bool has_answer() const;
-  // Describes each node that does not serve or has lost a link, each blocking shard, and each replica that
-  // is impaired, being rebuilt, behind or missing. Empty if the cluster is healthy.
+  // Describes each node that does not serve, has lost a link or refuses writes, each blocking shard, and each
+  // replica that is impaired, being rebuilt, behind, missing or at a forbidden site. Empty if the cluster is
+  // healthy.
   std::vector<std::string> list_problems() const;
-  // Describes certificates that expire soon, full disks, delayed repairs, and unfinished additions and
+  // Describes certificates that expire soon, delayed repairs, and unfinished splits, additions and
   // removals of nodes.
   std::vector<std::string> list_warnings() const;
 };

@@ -6,6 +6,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "protocol/timeouts.h"
+
 namespace tideline {
 namespace {
 
@@ -54,7 +56,21 @@ std::string format_estimate(uint64_t seconds) {
 bool is_settled(const ClusterStatus& status) {
   return status.moves.has_controller() && status.moves.active_moves().empty() &&
          status.moves.queued_move_counts().empty() && status.moves.planning_obstacle().empty() &&
-         !status.has_moving_shard();
+         !status.has_moving_shard() &&
+         (!status.topology || status.topology->version >= status.moves.topology_version());
+}
+
+std::string find_split_obstacle(const ClusterStatus& status, ShardId parent) {
+  // The child starts once its open transactions have ended, and any shard may have to decide one. A shard
+  // that only lags is no obstacle, since the split may be what relieves it.
+  for (const ShardReport& shard : status.shards) {
+    if (shard.leader.empty()) return fmt::format("shard {} has no leader", shard.shard);
+    if (shard.stalled_for > Timeouts::kShardStall)
+      return fmt::format("shard {} confirms nothing", shard.shard);
+  }
+  if (!status.moves.has_controller()) return "the controller, beside the leader of shard 0, has not answered";
+  const auto& nodes = status.moves.nodes_without_split_space();
+  return nodes.contains(parent) ? fmt::format("node {} has too little disk space", nodes.at(parent)) : "";
 }
 
 std::string format_move_summary(const ClusterStatus& status) {

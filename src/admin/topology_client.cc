@@ -29,6 +29,13 @@ constexpr Duration kPropagationTimeout = std::chrono::seconds(5);
 // Longer than a planned stop.
 constexpr Duration kStopTimeout = std::chrono::seconds(20);
 
+std::string describe_ignored_field(std::string_view field) {
+  return fmt::format(
+      "a node of an earlier release has made the change without {}; upgrade all nodes, and repeat the "
+      "command",
+      field);
+}
+
 }  // namespace
 
 absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc::Channel>& channel,
@@ -38,6 +45,8 @@ absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc:
   v1::TopologyResponse response;
   const grpc::Status status =
       call_method(channel, &v1::TopologyAdmin::Stub::GetTopology, request, response, timeout);
+  if (status.error_code() == grpc::PERMISSION_DENIED)
+    return absl::PermissionDeniedError(status.error_message());
   if (!status.ok()) return absl::UnavailableError(describe_failure(status));
   return TopologyReport{response.cluster_id(), response.version(), decode_topology(response.topology()),
                         static_cast<ClusterVersion>(response.newest_cluster_version())};
@@ -62,7 +71,7 @@ Topology TopologyClient::fetch_topology() {
   for (int attempt = 0; attempt < 2; ++attempt) {
     if (std::optional<Topology> topology = find_topology()) return *std::move(topology);
   }
-  throw std::runtime_error("no node of the cluster answers; " + last_error_);
+  throw std::runtime_error(denial_.empty() ? "no node of the cluster answers; " + last_error_ : denial_);
 }
 
 void TopologyClient::add_node(const NodeRegistration& node, Duration timeout) {
@@ -72,7 +81,10 @@ void TopologyClient::add_node(const NodeRegistration& node, Duration timeout) {
   target.set_site(node.site);
   target.set_peer_address(node.peer_address);
   target.set_client_address(node.client_address);
-  change_topology(request, read_monotonic_clock() + timeout);
+  target.set_is_dedicated(node.is_dedicated);
+  const Topology topology = change_topology(request, read_monotonic_clock() + timeout);
+  if (topology.nodes.at(topology.find_node(node.name)).is_dedicated != node.is_dedicated)
+    throw std::runtime_error(describe_ignored_field(fmt::format("`dedicated` of node {}", node.name)));
 }
 
 void TopologyClient::remove_node(const std::string& name, Duration timeout) {
@@ -106,6 +118,10 @@ ReplicaNodes TopologyClient::move_replica(const ReplicaMove& move, Duration time
 
 ShardId TopologyClient::split_shard(uint32_t shard, Duration timeout) {
   const size_t shard_count = fetch_topology().shards.size();
+  // A request for an unreported child could arrive after the acknowledgement, and split again.
+  if (shard < shard_count) {
+    if (const auto child = find_half(get_topology(), static_cast<ShardId>(shard), shard_count)) return *child;
+  }
   v1::ChangeTopologyRequest request;
   request.mutable_split_shard()->set_shard(shard);
   request.mutable_split_shard()->set_shard_count(static_cast<uint32_t>(shard_count));
@@ -117,6 +133,13 @@ ShardId TopologyClient::split_partition(const std::string& partition, Duration t
   v1::ChangeTopologyRequest request;
   request.set_split_partition(partition);
   return change_topology(request, read_monotonic_clock() + timeout).find_shard(partition);
+}
+
+void TopologyClient::acknowledge_splits(const std::vector<ShardId>& children, Duration timeout) {
+  if (children.empty() || !is_split_repeatable(get_topology())) return;
+  v1::ChangeTopologyRequest request;
+  request.mutable_acknowledge_splits()->mutable_shards()->Add(children.begin(), children.end());
+  change_topology(request, read_monotonic_clock() + timeout);
 }
 
 void TopologyClient::unpin_shard(uint32_t shard, Duration timeout) {
@@ -189,12 +212,17 @@ void TopologyClient::wait_for_topology(Duration timeout, const std::function<voi
 }
 
 void TopologyClient::set_permitted_sites(const std::map<std::string, std::vector<std::string>>& site_names,
-                                         Duration timeout) {
+                                         Duration timeout, const std::vector<std::string>& default_names) {
   v1::ChangeTopologyRequest request;
   auto& lists = *request.mutable_permit_sites()->mutable_by_home_site();
   for (const auto& [home_site, names] : site_names)
     lists[home_site].mutable_names()->Add(names.begin(), names.end());
-  change_topology(request, read_monotonic_clock() + timeout);
+  request.mutable_permit_sites()->mutable_default_sites()->mutable_names()->Add(default_names.begin(),
+                                                                                default_names.end());
+  const Topology topology = change_topology(request, read_monotonic_clock() + timeout);
+  if (Topology expected = topology;
+      !restrict_other_sites(expected, site_names, default_names).ok() || expected != topology)
+    throw std::runtime_error(describe_ignored_field("the shards of the sites that the cluster file lacks"));
 }
 
 bool TopologyClient::finalize_upgrade(Duration timeout) {
@@ -206,6 +234,17 @@ bool TopologyClient::finalize_upgrade(Duration timeout) {
   request.set_raise_cluster_version(version);
   change_topology(request, read_monotonic_clock() + timeout);
   return version > previous_version;
+}
+
+v1::MovesResponse TopologyClient::fetch_moves(const std::string& name) const {
+  const NodeId node = get_topology().find_node(name);
+  v1::MovesResponse response;
+  if (node == kNoNode ||
+      !call_method(create_admin_channel(find_address(get_topology().nodes[node]), credentials_),
+                   &v1::TopologyAdmin::Stub::GetMoves, {}, response, kReadTimeout)
+           .ok())
+    return {};
+  return response;
 }
 
 std::string TopologyClient::find_address(const Topology::Node& node) const {
@@ -228,11 +267,13 @@ std::map<std::string, TopologyReport> TopologyClient::poll_nodes() {
                                   create_admin_channel(address, credentials_), min_version, kReadTimeout);
   }
   std::map<std::string, TopologyReport> reports;
+  denial_.clear();
   for (auto& [address, future] : futures) {
     const absl::StatusOr<TopologyReport> report = future.get();
     if (report.ok() && config_.cluster_id.empty()) config_.cluster_id = report->cluster_id;
     if (!report.ok()) {
       last_error_ = fmt::format("{}: {}", address, std::string(report.status().message()));
+      if (absl::IsPermissionDenied(report.status())) denial_ = last_error_;
     } else if (report->cluster_id != config_.cluster_id) {
       last_error_ =
           fmt::format("{} belongs to cluster {}, not {}", address, report->cluster_id, config_.cluster_id);
@@ -277,7 +318,7 @@ Topology TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time
     std::this_thread::sleep_for(kPollInterval);
   }
   throw std::runtime_error(fmt::format("timeout: {}. The change may have been made; {}", cause,
-                                       request.has_split_shard()
+                                       request.has_split_shard() && !is_split_repeatable(get_topology())
                                            ? "`tideline status` shows the number of shards"
                                            : "it is safe to repeat the command"));
 }

@@ -22,7 +22,8 @@ namespace tideline {
 
 namespace v1 {
 class ChangeTopologyRequest;
-}
+class MovesResponse;
+}  // namespace v1
 
 // What one node has saved.
 struct TopologyReport {
@@ -33,6 +34,7 @@ struct TopologyReport {
   ClusterVersion newest_cluster_version = 0;
 };
 
+// Fails with kPermissionDenied if the node refuses the caller, and otherwise with kUnavailable.
 absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc::Channel>& channel,
                                                      uint64_t min_version, Duration timeout);
 
@@ -58,12 +60,15 @@ class TopologyClient {
   // These two return the child, which may not serve yet. See shard_split.h.
   ShardId split_shard(uint32_t shard, Duration timeout);
   ShardId split_partition(const std::string& partition, Duration timeout);
+  // Until this call, split_shard of their parents returns the same `children`.
+  void acknowledge_splits(const std::vector<ShardId>& children, Duration timeout);
   void unpin_shard(uint32_t shard, Duration timeout);
   void drain_node(const std::string& name, Duration timeout);
   void cancel_drain(const std::string& name, Duration timeout);
-  // See permit_sites.
+  // See permit_sites, and restrict_other_sites for `default_names`.
   void set_permitted_sites(const std::map<std::string, std::vector<std::string>>& site_names,
-                           Duration timeout);
+                           Duration timeout,
+                           const std::vector<std::string>& default_names = {std::string(kAllSites)});
   // Raises the cluster version to the newest that any node supports. Returns false if it already was that.
   bool finalize_upgrade(Duration timeout);
 
@@ -75,6 +80,10 @@ class TopologyClient {
       const std::function<void()>& on_poll = [] {});
   void wait_until_drained(
       const std::string& name, Duration timeout, const std::function<void()>& on_poll = [] {});
+  // Returns the answer of the node `name` of get_topology(), or an empty response if it gives none.
+  v1::MovesResponse fetch_moves(const std::string& name) const;
+  // Returns why a node has refused this client's certificate in the last poll, or an empty string.
+  const std::string& get_denial() const { return denial_; }
   // Returns the result of the last call that has reached a node.
   const Topology& get_topology() const { return topology_.value(); }
 
@@ -96,6 +105,7 @@ class TopologyClient {
   std::optional<Topology> topology_;
   // Why the last node that failed to answer did so.
   std::string last_error_;
+  std::string denial_;
 };
 
 // Returns `config` with the topology of the running cluster applied, or unchanged if no node answers.

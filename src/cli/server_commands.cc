@@ -89,11 +89,16 @@ TopologyClient connect_to_peers(const ClusterConfig& config, NodeId node) {
 
 std::optional<Topology> find_topology_for_rebuild(const ClusterConfig& config, NodeId node) {
   std::string cause = "no other node answers";
+  std::string denial;
   try {
-    if (std::optional<Topology> topology = connect_to_peers(config, node).find_topology()) return topology;
+    TopologyClient client = connect_to_peers(config, node);
+    if (std::optional<Topology> topology = client.find_topology()) return topology;
+    denial = client.get_denial();
   } catch (const std::runtime_error& error) {
     cause = error.what();
   }
+  // The cluster file still lists a node that was removed.
+  if (!denial.empty()) throw std::runtime_error(denial);
   fmt::print("taking the nodes from the cluster file, which must have those of `tideline init`, because {}\n",
              cause);
   return std::nullopt;

@@ -33,11 +33,17 @@ void run_add_node(const TopologyFlags& flags) {
         "the new site {} cannot have prefixes, because they would move existing partitions to other shards",
         site.name));
   }
-  client.add_node(
-      {node.name, site.name, node.peer.advertised.to_string(), node.client.advertised.to_string()},
-      flags.timeout);
+  client.add_node({node.name, site.name, node.peer.advertised.to_string(), node.client.advertised.to_string(),
+                   node.is_dedicated},
+                  flags.timeout);
   fmt::print("added {} at {}{}; on its machine, run `tideline join` and then `tideline server`\n", node.name,
              is_new_site ? "the new site " : "", site.name);
+  for (const std::string& prefix : site.prefixes) {
+    if (std::ranges::count(client.get_topology().routes, prefix, &Topology::Route::prefix) > 0) continue;
+    fmt::print(
+        "the prefix {:?} does not place partitions at {}, because prefixes are fixed by `tideline init`\n",
+        prefix, site.name);
+  }
 }
 
 void run_remove_node(const TopologyFlags& flags) {
@@ -51,8 +57,19 @@ void run_remove_node(const TopologyFlags& flags) {
 
 void run_permit_sites(const TopologyFlags& flags) {
   const ConnectionTarget target = flags.connection.resolve_target();
-  make_topology_client(target).set_permitted_sites(get_config(target).list_permitted_sites(), flags.timeout);
+  const ClusterConfig& config = get_config(target);
+  const auto site_names = config.list_permitted_sites();
+  TopologyClient client = make_topology_client(target);
+  client.set_permitted_sites(site_names, flags.timeout, config.permitted_sites);
   fmt::print("the shards may use the sites that the cluster file permits\n");
+  const Topology& topology = client.get_topology();
+  for (SiteId site = 0; site < topology.sites.size(); ++site) {
+    const std::string& name = topology.sites[site].name;
+    if (site_names.contains(name) ||
+        std::ranges::count(topology.shards, site, &Topology::Shard::home_site) == 0)
+      continue;
+    fmt::print("the shards of site {} gain no site, because the cluster file does not list {}\n", name, name);
+  }
 }
 
 void run_finalize_upgrade(const TopologyFlags& flags) {

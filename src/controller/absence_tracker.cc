@@ -13,6 +13,9 @@ constexpr int kMaxProbationDivisor = 2;
 // 20 seconds.
 constexpr int kMaxInterruptionDivisor = 30;
 
+// Even an immediate restart stops the node's shards, and is followed by a catch-up.
+constexpr Duration kMaxInterruptionCost = std::chrono::seconds(20);
+
 // A longer gap between two samples means that this node was paused, and has observed nothing.
 constexpr Duration kMaxSampleInterval = std::chrono::seconds(5);
 
@@ -37,8 +40,11 @@ Presence AbsenceTracker::get_presence(NodeId node) const {
   if (node >= absences_.size() || absences_[node].empty()) return Presence::kPresent;
   const Interval& last = absences_[node].back();
   const Duration absence = sum_absence(node);
+  const Duration max_probation = repair_delay_ / kMaxProbationDivisor;
+  // A node in a crash loop is present most of the time.
+  if (now_ - last.end < max_probation && sum_interruptions(node) >= repair_delay_) return Presence::kFailed;
   if (last.end != now_) {
-    const bool is_on_probation = now_ - last.end < std::min(absence, repair_delay_ / kMaxProbationDivisor);
+    const bool is_on_probation = now_ - last.end < std::min(absence, max_probation);
     return is_on_probation ? Presence::kOnProbation : Presence::kPresent;
   }
   if (last.end - last.start < repair_delay_ / kMaxInterruptionDivisor) return Presence::kInterrupted;
@@ -53,6 +59,16 @@ Duration AbsenceTracker::sum_absence(NodeId node) const {
   Duration sum{0};
   if (node >= absences_.size()) return sum;
   for (const Interval& interval : absences_[node]) sum += interval.end - interval.start;
+  return sum;
+}
+
+Duration AbsenceTracker::sum_interruptions(NodeId node) const {
+  const Duration max_length = repair_delay_ / kMaxInterruptionDivisor;
+  Duration sum{0};
+  for (const Interval& interval : absences_[node]) {
+    const Duration length = interval.end - interval.start;
+    if (length < max_length) sum += std::max(length, std::min(max_length, kMaxInterruptionCost));
+  }
   return sum;
 }
 

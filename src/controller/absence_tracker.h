@@ -18,7 +18,7 @@ enum class Presence : uint8_t {
   kInterrupted,
   // It has been absent for so long that the moves to it are cancelled.
   kAbsent,
-  // Its copies are to be replaced.
+  // Its copies are to be replaced. It is absent, or has recently had too many interruptions.
   kFailed,
 };
 
@@ -39,6 +39,8 @@ class AbsenceTracker {
   };
 
   Duration sum_absence(NodeId node) const;
+  // Sums the absences that are too short for kAbsent, each with a minimum cost.
+  Duration sum_interruptions(NodeId node) const;
 
   const Duration repair_delay_;
   Time now_ = Time::min();

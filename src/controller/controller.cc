@@ -59,12 +59,22 @@ void list_delays(const Topology& topology, const MovePlan& plan, const AbsenceTr
   }
 }
 
-std::string find_planning_obstacle(const Topology& topology, const ClusterLoad& load) {
+std::string find_planning_obstacle(const Topology& topology, const ClusterLoad& load, const MovePlan& plan) {
+  if (!plan.blocked_moves.empty()) {
+    return fmt::format("no node can take the copy of shard {} that has to leave node {}",
+                       plan.blocked_moves[0].shard, topology.nodes[plan.blocked_moves[0].source].name);
+  }
   for (NodeId id = 0; id < topology.nodes.size(); ++id) {
     const Topology::Node& node = topology.nodes[id];
     if (node.membership == NodeMembership::kJoining) return fmt::format("node {} has not joined", node.name);
+    if (load.nodes[id].presence == Presence::kFailed && load.nodes[id].report != nullptr)
+      return fmt::format("node {} has failed repeatedly, and gets no copies for now", node.name);
     if (node.is_active() && !load.nodes[id].is_reporting())
       return fmt::format("node {} has not reported its load", node.name);
+  }
+  for (const Topology::Node& node : topology.nodes) {
+    if (node.is_active() && node.is_draining && !node.is_drained)
+      return fmt::format("node {} is not drained yet", node.name);
   }
   return is_cluster_stable(topology, load) ? "" : "a copy is catching up";
 }
@@ -112,9 +122,11 @@ ControllerStatus Controller::get_status(const Topology& topology, Time now) cons
   const ClusterLoad load = merge_reports(topology, now);
   const MovePlan plan = plan_all_moves(topology, lift_restrictions(load), options_);
   ControllerStatus status{.queued_moves = plan.moves,
-                          .planning_obstacle = find_planning_obstacle(topology, load)};
+                          .planning_obstacle = find_planning_obstacle(topology, load, plan)};
   const std::vector<ActiveMove> sampled_moves = move_tracker_.list_moves();
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    if (const NodeId node = find_node_without_split_space(topology, load, shard); node != kNoNode)
+      status.nodes_without_split_space[shard] = node;
     if (!topology.shards[shard].is_moving()) continue;
     const auto sample = std::ranges::find(sampled_moves, shard, &ActiveMove::shard);
     const ActiveMove& move = status.active_moves.emplace_back(
@@ -172,11 +184,14 @@ void Controller::cancel_move_if_blocked(ShardId shard, const ClusterLoad& load, 
     }
     const auto can_replace_target = [&](NodeId source) {
       return leader.has_established_copy(source) &&
+             topology.shards[shard].may_use_site(topology.nodes[source].site) &&
              std::ranges::none_of(topology.shards[shard].replicas, [&](NodeId other) {
                return other != target && topology.nodes[other].site == topology.nodes[source].site;
              });
     };
-    const std::vector<NodeId>& outgoing_nodes = topology.shards[shard].outgoing_nodes;
+    // With a repair and another move at once, the source that is present returns first.
+    std::vector<NodeId> outgoing_nodes = topology.shards[shard].outgoing_nodes;
+    std::ranges::stable_sort(outgoing_nodes, {}, [&](NodeId other) { return load.nodes[other].presence; });
     const auto source = std::ranges::find_if(outgoing_nodes, can_replace_target);
     if (source == outgoing_nodes.end()) continue;
     revert_move(topology, shard, *source, target);

@@ -32,6 +32,8 @@ struct ControllerStatus {
   std::vector<std::string> delays;
   // Says why `queued_moves` may be incomplete. Empty if it is complete.
   std::string planning_obstacle;
+  // By shard, the results of find_node_without_split_space.
+  std::map<ShardId, NodeId> nodes_without_split_space;
 };
 
 class Controller {

@@ -37,7 +37,7 @@ class MovePlanner {
 
   MovePlan make_plan() && {
     const std::vector<ShardId> shards = list_shards_by_urgency();
-    for (const MoveReason reason : {MoveReason::kRepair, MoveReason::kDrain}) {
+    for (const MoveReason reason : {MoveReason::kRepair, MoveReason::kRelocate, MoveReason::kDrain}) {
       for (const ShardId shard : shards) plan_evacuation(shard, reason);
     }
     if (options_.is_balancing_enabled && is_cluster_stable(plan_.topology, load_)) {
@@ -103,7 +103,7 @@ class MovePlanner {
   }
 
   // Returns a node at the best site that has one: a preferred site, or else the nearest. It may have no free
-  // slot, since waiting for one costs less than a lasting longer round trip.
+  // slot, since waiting for one costs less than a lasting longer round trip. An outgoing node comes last.
   NodeId choose_target(ShardId shard, NodeId source) const {
     const std::vector<SiteId> preferred_sites = list_preferred_sites(plan_.topology, shard);
     const int index = plan_.topology.find_replica_index(shard, source);
@@ -114,19 +114,26 @@ class MovePlanner {
     if (candidates.empty()) return kNoNode;
     return std::ranges::min(candidates, {}, [&](NodeId node) {
       const bool is_preferred = std::ranges::count(preferred_sites, get_site(node)) > 0;
-      return std::tuple(!is_preferred, is_preferred ? 0 : measure_distance(shard, source, node),
-                        !has_free_slot(node), balance_.rate_target(shard, index, node));
+      return std::tuple(get_shard(shard).may_hold_copy(node), !is_preferred,
+                        is_preferred ? 0 : measure_distance(shard, source, node), !has_free_slot(node),
+                        balance_.rate_target(shard, index, node));
     });
+  }
+
+  std::optional<MoveReason> find_evacuation_reason(ShardId shard, NodeId node) const {
+    if (load_.nodes[node].presence == Presence::kFailed) return MoveReason::kRepair;
+    if (!get_shard(shard).may_use_site(get_site(node))) return MoveReason::kRelocate;
+    return plan_.topology.nodes[node].is_draining ? std::optional(MoveReason::kDrain) : std::nullopt;
   }
 
   void plan_evacuation(ShardId shard, MoveReason reason) {
     const ReplicaNodes replicas = get_shard(shard).replicas;
     for (const NodeId source : replicas) {
-      const bool has_failed = load_.nodes[source].presence == Presence::kFailed;
-      const bool is_due = reason == MoveReason::kRepair
-                              ? has_failed
-                              : !has_failed && plan_.topology.nodes[source].is_draining;
-      if (!is_due || !can_start_move(shard)) continue;
+      if (find_evacuation_reason(shard, source) != reason) continue;
+      // The present move may be unable to end without the repair. The leader still sends one copy at a time.
+      const bool joins_move = reason == MoveReason::kRepair && get_shard(shard).is_moving() &&
+                              load_.shards[shard].leader != kNoNode;
+      if (!joins_move && !can_start_move(shard)) continue;
       const NodeId target = choose_target(shard, source);
       if (target == kNoNode) {
         plan_.blocked_moves.push_back({shard, source, kNoNode, reason});
@@ -210,7 +217,7 @@ class MovePlanner {
 }  // namespace
 
 std::string_view get_name(MoveReason reason) {
-  constexpr std::array kNames = {"repair", "drain", "return", "balance"};
+  constexpr std::array kNames = {"repair", "relocate", "drain", "return", "balance"};
   return kNames.at(static_cast<size_t>(reason));
 }
 

@@ -14,6 +14,8 @@ namespace tideline {
 enum class MoveReason : uint8_t {
   // The source has failed.
   kRepair,
+  // The source is at a site that the shard may not use.
+  kRelocate,
   kDrain,
   // The target is at a preferred site of the shard, which a repair or a drain had left.
   kReturn,
@@ -33,7 +35,7 @@ struct MovePlan {
   // It has the moves.
   Topology topology;
   std::vector<PlannedMove> moves;
-  // The copies that should be repaired or drained, but that no node can take. Their targets are kNoNode.
+  // The copies that have to leave their nodes, but that no node can take. Their targets are kNoNode.
   std::vector<PlannedMove> blocked_moves;
 };
 
@@ -41,7 +43,7 @@ struct MovePlan {
 // on the others, and its catch-up needs the same links and disks.
 bool is_cluster_stable(const Topology& topology, const ClusterLoad& load);
 
-// Returns the moves that can start now. Each shard has at most one at a time.
+// Returns the moves that can start now. A shard that is moving gets only repairs.
 MovePlan plan_next_moves(const Topology& topology, const ClusterLoad& load, const ControllerOptions& options);
 // Returns those moves, and the later ones if the load stays as it is.
 MovePlan plan_all_moves(const Topology& topology, const ClusterLoad& load, const ControllerOptions& options);

@@ -7,6 +7,9 @@ namespace {
 
 // The membership changes of a move take about as long as copying this many bytes.
 constexpr uint64_t kFixedCostBytes = uint64_t{64} << 20;
+// An incoming copy that has what its leader had applied this long ago has caught up. It exceeds the
+// difference between the ages of their reports.
+constexpr Duration kMaxLearnerLag = std::chrono::seconds(5);
 // A longer time without a move ends a series.
 constexpr Duration kMaxSeriesGap = std::chrono::seconds(5);
 
@@ -29,10 +32,11 @@ void MoveTracker::record_sample(const Topology& topology, const ClusterLoad& loa
 }
 
 void MoveTracker::update_move(const Topology& topology, const ClusterLoad& load, ShardId shard) {
-  Move& move = moves_[shard];
+  const auto [entry, is_new] = moves_.try_emplace(shard);
+  Move& move = entry->second;
   const uint64_t placement_version = topology.shards[shard].placement_version;
   const ReplicaLoad* leader = load.shards[shard].leader_load;
-  if (move.placement_version != placement_version)
+  if (is_new || move.placement_version != placement_version)
     move = {.placement_version = placement_version, .progress_time = sample_time_};
   if (leader == nullptr) {
     move.progress_time = sample_time_;
@@ -46,9 +50,19 @@ void MoveTracker::update_move(const Topology& topology, const ClusterLoad& load,
   const bool has_snapshot = incoming_nodes.empty() || (applied_index > 0 && leader->sent_bytes == 0);
   const uint64_t total_bytes = std::max(load.shards[shard].stored_bytes, leader->sent_bytes);
   const uint64_t copied_bytes = has_snapshot ? total_bytes : leader->sent_bytes;
-  if (applied_index != move.applied_index || (!has_snapshot && copied_bytes != move.copied_bytes))
+  if (move.leader_sample_time <= sample_time_ - kMaxLearnerLag) {
+    move.leader_indexes = {move.leader_indexes[1], leader->applied_index};
+    move.leader_sample_time = sample_time_;
+  }
+  // A copy that has caught up keeps applying epochs, which brings the end of its move no nearer.
+  const bool is_catching_up =
+      move.applied_index < move.leader_indexes[0] || applied_index < move.applied_index;
+  if ((is_catching_up && applied_index != move.applied_index) ||
+      (!has_snapshot && copied_bytes != move.copied_bytes))
     move.progress_time = sample_time_;
-  move = {placement_version, copied_bytes, total_bytes, applied_index, move.progress_time};
+  move.copied_bytes = copied_bytes;
+  move.total_bytes = total_bytes;
+  move.applied_index = applied_index;
 }
 
 std::vector<ActiveMove> MoveTracker::list_moves() const {

@@ -1,6 +1,7 @@
 // Follows the moves that are in progress, to notice a stall and to estimate the time left.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -33,6 +34,9 @@ class MoveTracker {
     // The sum over the incoming copies.
     EpochIndex applied_index = 0;
     Time progress_time;
+    // The leader's applied index at the last two samples that were kMaxLearnerLag apart, the older first.
+    std::array<EpochIndex, 2> leader_indexes{};
+    Time leader_sample_time = Time::min();
   };
 
   void update_move(const Topology& topology, const ClusterLoad& load, ShardId shard);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/move_planner.h"
 #include "model/shard_split.h"
 
 namespace tideline {
@@ -26,17 +27,22 @@ std::optional<ShardId> find_other_half(const SplitTree& tree, ShardId shard) {
   return split->parent == shard ? split->child : split->parent;
 }
 
-// Each copy rewrites its files.
 bool can_split(const Topology& topology, const ClusterLoad& load, ShardId shard) {
   const Topology::Shard& placement = topology.shards[shard];
-  const auto has_space = [&](NodeId node) {
-    return load.nodes[node].can_receive_copies() &&
-           load.nodes[node].report->spare_disk_bytes > load.shards[shard].stored_bytes;
-  };
-  return !placement.is_pinned && !placement.is_moving() && std::ranges::all_of(placement.replicas, has_space);
+  const auto is_fit = [&](NodeId node) { return load.nodes[node].can_receive_copies(); };
+  return !placement.is_pinned && !placement.is_moving() && std::ranges::all_of(placement.replicas, is_fit) &&
+         find_node_without_split_space(topology, load, shard) == kNoNode;
 }
 
 }  // namespace
+
+NodeId find_node_without_split_space(const Topology& topology, const ClusterLoad& load, ShardId shard) {
+  for (const NodeId node : topology.shards[shard].list_holders()) {
+    const LoadReport* report = load.nodes[node].report;
+    if (report != nullptr && report->spare_disk_bytes <= load.shards[shard].stored_bytes) return node;
+  }
+  return kNoNode;
+}
 
 std::optional<std::string> SplitPlanner::plan_split(Topology& topology, const ClusterLoad& load, Time now) {
   record_new_shards(topology, now);
@@ -44,7 +50,10 @@ std::optional<std::string> SplitPlanner::plan_split(Topology& topology, const Cl
   const auto is_complete = [](const ShardLoad& shard) {
     return shard.leader != kNoNode && shard.complete_copy_count >= kReplicaCount;
   };
-  if (!options_.is_splitting_enabled || !std::ranges::all_of(load.shards, is_complete)) return std::nullopt;
+  // A report outlasts its node by seconds, and is_cluster_stable also checks the links.
+  if (!options_.is_splitting_enabled || !std::ranges::all_of(load.shards, is_complete) ||
+      !is_cluster_stable(topology, load))
+    return std::nullopt;
   for (ShardId shard = 0; shard < load.shards.size(); ++shard) {
     const std::string reason = find_reason(topology, load, shard, now);
     if (!reason.empty() && can_split(topology, load, shard) && split_shard(topology, shard).ok())

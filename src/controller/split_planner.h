@@ -10,6 +10,10 @@
 
 namespace tideline {
 
+// Returns a node that has reported too little disk space for a split of its copy of `shard`, or kNoNode. Each
+// copy rewrites its files, and copies them if it cannot link them.
+NodeId find_node_without_split_space(const Topology& topology, const ClusterLoad& load, ShardId shard);
+
 class SplitPlanner {
  public:
   explicit SplitPlanner(const ControllerOptions& options) : options_(options) {}

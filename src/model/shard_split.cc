@@ -14,7 +14,8 @@ absl::Status add_child(Topology& topology, ShardSplit split) {
                         .home_site = parent.home_site,
                         .permitted_sites = parent.permitted_sites,
                         .outgoing_nodes = parent.outgoing_nodes,
-                        .preferred_sites = parent.preferred_sites};
+                        .preferred_sites = parent.preferred_sites,
+                        .is_pinned = parent.is_pinned};
   topology.original_fingerprint = topology.compute_fingerprint();
   split.child = topology.shards.size();
   topology.shards.push_back(std::move(child));
@@ -40,12 +41,24 @@ absl::Status split_shard(Topology& topology, ShardId parent) {
 absl::Status split_shard_once(Topology& topology, uint32_t parent, size_t shard_count) {
   if (absl::Status status = check_shard_exists(topology, parent); !status.ok()) return status;
   const auto shard = static_cast<ShardId>(parent);
-  return find_half(topology, shard, shard_count) ? absl::OkStatus() : split_shard(topology, shard);
+  if (find_half(topology, shard, shard_count)) return absl::OkStatus();
+  absl::Status status = split_shard(topology, shard);
+  if (status.ok()) topology.shards.back().is_split_unreported = is_split_repeatable(topology);
+  return status;
+}
+
+absl::Status acknowledge_splits(Topology& topology, std::span<const uint32_t> children) {
+  for (const uint32_t child : children) {
+    if (absl::Status status = check_shard_exists(topology, child); !status.ok()) return status;
+    topology.shards[child].is_split_unreported = false;
+  }
+  return absl::OkStatus();
 }
 
 std::optional<ShardId> find_half(const Topology& topology, ShardId parent, size_t shard_count) {
   for (const ShardSplit& split : topology.splits.list_splits()) {
-    if (split.parent == parent && split.child >= shard_count && split.partition.empty()) return split.child;
+    if (split.parent != parent || !split.partition.empty()) continue;
+    if (split.child >= shard_count || topology.shards[split.child].is_split_unreported) return split.child;
   }
   return std::nullopt;
 }

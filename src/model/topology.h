@@ -77,6 +77,9 @@ struct Topology {
     std::vector<SiteId> preferred_sites;
     // An operator has chosen the nodes, so balancing does not change them.
     bool is_pinned = false;
+    // An operator's command has halved its parent, and has not reported the result, so a repeat of that
+    // command finds this child instead of creating another. Requires kVersion6.
+    bool is_split_unreported = false;
 
     // Returns the copies of a log that has no membership in its epochs.
     const ReplicaNodes& get_initial_replicas() const {
@@ -91,6 +94,7 @@ struct Topology {
     void visit_fields(auto& visit) {
       for (NodeId& node : replicas) visit(node);
       visit(home_site, permitted_sites, placement_version, outgoing_nodes, preferred_sites, is_pinned);
+      if (visit.has_version(kVersion6)) visit(is_split_unreported);
       if (placement_version == 0) return;
       for (NodeId& node : initial_replicas) visit(node);
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "model/placement_change.h"
 #include "model/refusal.h"
@@ -38,6 +39,24 @@ absl::Status check_no_replicas(const Topology& topology, NodeId node) {
       count > shards.size() ? ", ..." : "");
 }
 
+// Returns the value for Shard::permitted_sites.
+absl::StatusOr<std::vector<SiteId>> resolve_permitted_sites(const Topology& topology,
+                                                            const Topology::Shard& shard,
+                                                            const std::vector<std::string>& names) {
+  if (std::ranges::count(names, kAllSites) > 0) return std::vector<SiteId>();
+  std::set<SiteId> sites;
+  for (const std::string& name : names) {
+    const std::optional<SiteId> site = topology.find_site(name);
+    if (!site)
+      return make_refusal("the cluster has no site {:?}; add a node there first", name.substr(0, 128));
+    sites.insert(*site);
+  }
+  if (sites.empty()) {
+    for (const NodeId node : shard.replicas) sites.insert(topology.nodes[node].site);
+  }
+  return std::vector(sites.begin(), sites.end());
+}
+
 }  // namespace
 
 absl::Status register_node(Topology& topology, const NodeRegistration& registration) {
@@ -59,6 +78,7 @@ absl::Status register_node(Topology& topology, const NodeRegistration& registrat
   }
   topology.nodes[id].peer_address = registration.peer_address;
   topology.nodes[id].client_address = registration.client_address;
+  topology.nodes[id].is_dedicated = registration.is_dedicated;
   return check_addresses_unused(topology, registration);
 }
 
@@ -89,34 +109,29 @@ absl::Status permit_sites(Topology& topology,
   for (Topology::Shard& shard : topology.shards) {
     const auto entry = site_names.find(topology.sites[shard.home_site].name);
     if (entry == site_names.end()) continue;
-    std::vector<SiteId>& sites = shard.permitted_sites;
-    sites.clear();
-    if (std::ranges::count(entry->second, kAllSites) > 0) continue;
-    for (const std::string& name : entry->second) {
-      const std::optional<SiteId> site = topology.find_site(name);
-      if (!site) return make_refusal("the cluster has no site {:?}; add a node there first", name);
-      sites.push_back(*site);
-    }
-    if (sites.empty()) {
-      for (const NodeId node : shard.replicas) sites.push_back(topology.nodes[node].site);
-    }
-    std::sort(sites.begin(), sites.end());
-    sites.erase(std::unique(sites.begin(), sites.end()), sites.end());
+    absl::StatusOr<std::vector<SiteId>> sites = resolve_permitted_sites(topology, shard, entry->second);
+    if (!sites.ok()) return sites.status();
+    shard.permitted_sites = *std::move(sites);
   }
   return absl::OkStatus();
 }
 
-absl::Status check_permitted_sites(const Topology& topology) {
-  for (ShardId id = 0; id < topology.shards.size(); ++id) {
-    const Topology::Shard& shard = topology.shards[id];
-    for (const NodeId node : shard.replicas) {
-      const SiteId site = topology.nodes[node].site;
-      if (shard.may_use_site(site)) continue;
+absl::Status restrict_other_sites(Topology& topology,
+                                  const std::map<std::string, std::vector<std::string>>& site_names,
+                                  const std::vector<std::string>& default_names) {
+  for (Topology::Shard& shard : topology.shards) {
+    const std::string& home_site = topology.sites[shard.home_site].name;
+    if (site_names.contains(home_site)) continue;
+    absl::StatusOr<std::vector<SiteId>> sites = resolve_permitted_sites(topology, shard, default_names);
+    if (!sites.ok()) return sites.status();
+    if (sites->empty()) continue;
+    std::erase_if(*sites, [&](SiteId site) { return !shard.may_use_site(site); });
+    if (sites->size() < kReplicaCount) {
       return make_refusal(
-          "shard {} has a replica at site {}, which permitted_sites omits for the shards of site {}; move it "
-          "with `tideline move-replica` first",
-          id, topology.sites[site].name, topology.sites[shard.home_site].name);
+          "the shards of site {} would have {} permitted sites; list that site in the cluster file again",
+          home_site, sites->size());
     }
+    shard.permitted_sites = *std::move(sites);
   }
   return absl::OkStatus();
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "model/residency.h"
 #include "model/topology.h"
 
 namespace tideline {
@@ -20,10 +21,11 @@ struct NodeRegistration {
   std::string site;
   std::string peer_address;
   std::string client_address;
+  bool is_dedicated = false;
 };
 
 // Adds a node as kJoining, and its site if that is new. For a node that is still kJoining, it replaces the
-// addresses.
+// addresses and is_dedicated.
 absl::Status register_node(Topology& topology, const NodeRegistration& registration);
 
 // Advances the node `name` to `membership`, unless it is already there or beyond.
@@ -40,8 +42,11 @@ absl::Status advance_removal(Topology& topology, std::string_view name, NodeMemb
 // the sites of each shard's present replicas. The shards of other home sites stay unchanged.
 absl::Status permit_sites(Topology& topology,
                           const std::map<std::string, std::vector<std::string>>& site_names);
-// Fails if a replica is at a site that its shard may not use.
-absl::Status check_permitted_sites(const Topology& topology);
+// Applies `default_names`, a list as in permit_sites, to the shards whose home site `site_names` lacks. They
+// gain no site, because their home site may have had a narrower list before it left the cluster file.
+absl::Status restrict_other_sites(Topology& topology,
+                                  const std::map<std::string, std::vector<std::string>>& site_names,
+                                  const std::vector<std::string>& default_names);
 
 // `newest_versions` has, by NodeId, the newest cluster version that each node supports, or 0 if that is
 // unknown.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/request_time.h"
+#include "model/residency.h"
 
 namespace tideline {
 namespace {
@@ -60,6 +61,7 @@ std::optional<absl::Status> TopologyUpdate::handle_row(std::string_view results)
   }
   Topology next = topology_;
   if (absl::Status status = change_(next); !status.ok() || next == topology_) return status;
+  if (absl::Status status = check_residency(topology_, next); !status.ok()) return status;
   next.version = topology_.get_next_version();
   next.original_fingerprint = topology_.compute_fingerprint();
   next_row_ = encode(next);

@@ -1,7 +1,7 @@
 find_package(prometheus-cpp REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
-add_component(server tideline_config tideline_controller tideline_net tideline_protocol tideline_storage tideline_migration
-              tideline_proto tideline_health_proto tideline_replica_proto tideline_topology_proto
+add_component(server tideline_admin tideline_config tideline_controller tideline_net tideline_protocol tideline_storage
+              tideline_migration tideline_proto tideline_health_proto tideline_replica_proto tideline_topology_proto
               tideline_retention_proto
               gRPC::grpc++_reflection prometheus-cpp::core spdlog::spdlog)
 target_link_libraries(tideline_server PUBLIC tideline_diagnostics_proto)

@@ -233,8 +233,10 @@ TEST_F(AdminClientTest, ReportsAMissingReplica) {
   EXPECT_THAT(collect_status().list_problems(), ElementsAre("shard 0 has 2 of 3 replicas"));
 }
 
-TEST_F(AdminClientTest, WarnsOfAFullDisk) {
+TEST_F(AdminClientTest, FullDiskIsAProblemIfTheNodeHasReplicas) {
   nodes_[1].edit_status([](v1::NodeStatus& status) { status.set_is_disk_space_low(true); });
+  EXPECT_THAT(collect_status().list_problems(), ElementsAre(HasSubstr("node b is short of disk space")));
+  nodes_[1].edit_status([](v1::NodeStatus& status) { status.clear_replicas(); });
   EXPECT_THAT(collect_status().list_warnings(), ElementsAre(HasSubstr("node b is short of disk space")));
 }
 

@@ -26,5 +26,13 @@ TEST(ClusterStatus, NamesTheCausesOfAWaitForDisks) {
   EXPECT_THAT(problems, Contains(HasSubstr("node b has another history")));
 }
 
+TEST(ClusterStatus, CopyAtAForbiddenSiteIsAProblem) {
+  ClusterStatus status{.nodes = {{.name = "a-1", .status = v1::NodeStatus()}}};
+  status.topology = Topology{.sites = {{"a"}, {"b"}, {"c"}, {"d"}},
+                             .nodes = {{"a-1", 0}, {"b-1", 1}, {"c-1", 2}},
+                             .shards = {{.replicas = {0, 1, 2}, .permitted_sites = {0, 1, 3}}}};
+  EXPECT_THAT(status.list_problems(), Contains(HasSubstr("shard 0 has a replica at site c")));
+}
+
 }  // namespace
 }  // namespace tideline

@@ -49,6 +49,7 @@ void ModelCluster::run_for(Duration duration) {
     ControllerStep step = controller_->plan_step(topology, now_);
     EXPECT_EQ(step.changes.empty(), step.topology == topology);
     if (step.changes.empty()) continue;
+    EXPECT_EQ(check_residency(topology, step.topology), absl::OkStatus());
     step.topology.version = topology.get_next_version();
     topology = std::move(step.topology);
     changes.insert(changes.end(), step.changes.begin(), step.changes.end());
@@ -89,7 +90,8 @@ void ModelCluster::converge_shard(ShardId id) {
       desired.replicas, [&](NodeId node) { return std::ranges::count(shard.copies, node) == 0; });
   if (incoming != desired.replicas.end()) {
     if (!absent_nodes.contains(*incoming) && !stalled_nodes.contains(*incoming)) ++shard.move_seconds;
-    if (shard.move_seconds < kMoveSeconds) return shard.copies.push_back(*incoming);
+    if (shard.move_seconds < kMoveSeconds || blocked_nodes.contains(*incoming))
+      return shard.copies.push_back(*incoming);
   }
   shard.copies.assign(desired.replicas.begin(), desired.replicas.end());
 }
@@ -104,16 +106,23 @@ LoadReport ModelCluster::make_report(NodeId node) {
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const ModelShard& shard = shards_[id];
     std::vector<NodeId> voters(shard.copies.begin(), shard.copies.begin() + kReplicaCount);
+    const auto applied_index = static_cast<EpochIndex>(now_.time_since_epoch() / std::chrono::seconds(1));
+    const bool has_blocked_learner =
+        shard.move_seconds >= kMoveSeconds && shard.copies.size() > kReplicaCount;
+    if (has_blocked_learner && node == shard.copies.back())
+      report.replicas.push_back({.shard = id, .term = 1, .applied_index = applied_index - 1});
     if (std::ranges::count(voters, node) == 0) continue;
     if (arbiters.contains(id)) voters.back() = arbiters[id];
-    const uint64_t sent_bytes =
-        shard.copies.size() > kReplicaCount ? stored_bytes[id] * shard.move_seconds / kMoveSeconds : 0;
+    const uint64_t sent_bytes = shard.copies.size() > kReplicaCount && !has_blocked_learner
+                                    ? stored_bytes[id] * shard.move_seconds / kMoveSeconds
+                                    : 0;
     report.replicas.push_back({.shard = id,
                                .term = 1,
                                .is_leader = find_leader(id) == node,
                                .is_complete = !catching_up_nodes.contains(node),
                                .log_rate = log_rates[id],
                                .stored_bytes = stored_bytes[id],
+                               .applied_index = applied_index,
                                .is_membership_durable = true,
                                .placement_version = shard.placement_version,
                                .copies = shard.copies,
@@ -126,7 +135,6 @@ LoadReport ModelCluster::make_report(NodeId node) {
 
 void ModelCluster::check_placement() {
   EXPECT_TRUE(decode_topology(encode(topology)) == topology);
-  EXPECT_TRUE(check_permitted_sites(topology).ok());
   std::map<NodeId, int> incoming_counts;
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const Topology::Shard& shard = topology.shards[id];

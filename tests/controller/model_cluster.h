@@ -35,6 +35,8 @@ class ModelCluster {
   std::set<NodeId> catching_up_nodes;
   // They never complete a copy.
   std::set<NodeId> stalled_nodes;
+  // Their incoming copies catch up, but never get a slot.
+  std::set<NodeId> blocked_nodes;
   std::map<NodeId, uint64_t> disk_bytes;
   std::map<ShardId, NodeId> arbiters;
   std::map<ShardId, uint64_t> log_rates;

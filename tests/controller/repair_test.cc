@@ -3,6 +3,7 @@
 
 #include "controller/model_cluster.h"
 #include "model/placement_change.h"
+#include "model/shard_split.h"
 #include "model/topology_change.h"
 
 namespace tideline {
@@ -69,6 +70,30 @@ TEST(Repair, SumsTheAbsencesOfAFlappingNodeOverAnHour) {
   }
 }
 
+TEST(Repair, ReplacesANodeInACrashLoopButNotOneWithAFewRestarts) {
+  for (const Duration present_time : {Duration(20s), Duration(5min)}) {
+    ModelCluster cluster(5);
+    for (int cycle = 0; cycle < 32; ++cycle) {
+      cluster.absent_nodes = {kTokyo};
+      cluster.run_for(1s);
+      cluster.absent_nodes.clear();
+      cluster.run_for(present_time);
+    }
+    EXPECT_EQ(cluster.topology.count_replicas(kTokyo), present_time == 20s ? 0 : 3);
+    cluster.run_for(6min);
+    EXPECT_EQ(cluster.topology.count_replicas(kTokyo), 3);
+  }
+}
+
+TEST(Repair, DoesNotWaitForAnotherMoveOfTheShard) {
+  ModelCluster cluster(1, {.repair_delay = 30s});
+  cluster.absent_nodes = {kFrankfurt};
+  cluster.blocked_nodes = {kTokyo};
+  ASSERT_TRUE(move_replica(cluster.topology, {0, "oregon", "tokyo"}).ok());
+  cluster.run_for(35s);
+  EXPECT_THAT(cluster.topology.shards[0].replicas, ElementsAre(kVirginia, kTokyo, kSingapore));
+}
+
 TEST(Repair, KeepsToThePermittedSitesAndSaysWhyItWaits) {
   ModelCluster cluster(5);
   cluster.topology.shards[0].permitted_sites = {kVirginia, kOregon, kFrankfurt};
@@ -128,6 +153,38 @@ TEST(Cancellation, RetargetsAStalledRepair) {
   cluster.run_for(2min);
   EXPECT_EQ(cluster.count_changes("to tokyo-1, which makes no progress"), 1);
   EXPECT_THAT(cluster.topology.shards[0].replicas, ElementsAre(kOregon, kFrankfurt, kSingapore));
+}
+
+TEST(Cancellation, CopyThatHasCaughtUpMakesNoProgress) {
+  ModelCluster cluster(1);
+  cluster.blocked_nodes = {kTokyo};
+  ASSERT_TRUE(move_replica(cluster.topology, {0, "oregon", "tokyo"}).ok());
+  cluster.run_for(110s);
+  EXPECT_EQ(cluster.count_changes("cancelled"), 0);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.count_changes("to tokyo-1, which makes no progress"), 1);
+}
+
+TEST(Cancellation, MoveThatAChildInheritsHasNotStalledAtItsFirstSample) {
+  Topology topology = ModelCluster(1).topology;
+  ASSERT_TRUE(move_replica(topology, {0, "oregon", "tokyo"}).ok());
+  ASSERT_TRUE(split_shard(topology, 0).ok());
+  const LoadReport report{
+      .replicas = {{.shard = 1, .term = 2, .is_leader = true, .copies = {kVirginia, kOregon, kFrankfurt}}}};
+  std::vector<NodeLoad> nodes(topology.nodes.size());
+  nodes[kVirginia].report = &report;
+  MoveTracker tracker;
+  tracker.record_sample(topology, ClusterLoad(topology, nodes), Time(24h));
+  EXPECT_EQ(tracker.get_stall_time(1), 0s);
+}
+
+TEST(Drain, WithoutSpaceOnAnyTargetIsAnObstacleInTheStatus) {
+  ModelCluster cluster(1);
+  cluster.disk_bytes = {{kTokyo, 0}, {kSingapore, 0}};
+  ASSERT_TRUE(drain_node(cluster.topology, "oregon-1").ok());
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status().planning_obstacle,
+            "no node can take the copy of shard 0 that has to leave node oregon-1");
 }
 
 TEST(Drain, EndsOnlyOnceNoMembershipNamesTheNode) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/model_cluster.h"
+#include "model/shard_split.h"
 
 namespace tideline {
 namespace {
@@ -58,6 +59,7 @@ TEST(Splitting, WaitsForAbsentNodesAndForDiskSpace) {
   cluster.stored_bytes[0] = 10 * kGibibyte;
   cluster.disk_bytes[home] = 15 * kGibibyte;
   cluster.run_for(15min);
+  EXPECT_EQ(cluster.get_status().nodes_without_split_space.at(0), home);
   cluster.disk_bytes.clear();
   cluster.absent_nodes.insert(cluster.get_node("singapore-1"));
   cluster.log_rates[0] = 0;
@@ -68,6 +70,29 @@ TEST(Splitting, WaitsForAbsentNodesAndForDiskSpace) {
   cluster.absent_nodes.clear();
   cluster.run_for(1min);
   EXPECT_EQ(cluster.topology.shards.size(), kShardCount + 1);
+}
+
+TEST(Splitting, ChildOfAPinnedShardIsPinned) {
+  Topology topology = ModelCluster(kShardCount).topology;
+  topology.shards[2].is_pinned = true;
+  ASSERT_TRUE(split_shard(topology, 2).ok() && split_shard(topology, 3).ok());
+  EXPECT_TRUE(topology.shards[kShardCount].is_pinned);
+  EXPECT_FALSE(topology.shards[kShardCount + 1].is_pinned);
+}
+
+TEST(Splitting, RequestIsRepeatedUntilItIsAcknowledged) {
+  for (const ClusterVersion version : {kVersion5, kVersion6}) {
+    Topology topology = ModelCluster(kShardCount).topology;
+    topology.cluster_version = version;
+    ASSERT_TRUE(split_shard_once(topology, 2, kShardCount).ok());
+    ASSERT_EQ(decode_topology(encode(topology)), topology);
+    if (version == kVersion5) continue;
+    ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
+    EXPECT_EQ(topology.shards.size(), kShardCount + 1);
+    ASSERT_TRUE(acknowledge_splits(topology, std::vector<uint32_t>{kShardCount}).ok());
+    ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
+    EXPECT_EQ(topology.shards.size(), kShardCount + 2);
+  }
 }
 
 TEST(Splitting, CanBeSwitchedOff) {

@@ -9,6 +9,7 @@
 #include "server/provisioning.h"
 #include "server/test_client.h"
 #include "storage/topology_file.h"
+#include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
 namespace {
@@ -37,7 +38,8 @@ class TopologyTest : public testing::Test {
 
   void add_node() {
     const NodeConfig& node = grown_config_.nodes[0];
-    client_.add_node({node.name, "new", node.peer.advertised.to_string(), node.client.advertised.to_string()},
+    client_.add_node({node.name, "new", node.peer.advertised.to_string(), node.client.advertised.to_string(),
+                      node.is_dedicated},
                      kTestTimeout);
   }
 
@@ -47,6 +49,11 @@ class TopologyTest : public testing::Test {
                     ->Describe(make_context().get(), {}, &description)
                     .ok());
     return description;
+  }
+
+  uint64_t fetch_topology_version(NodeId node) {
+    return get_value_or_throw(fetch_topology_report(cluster_.connect_to_node(node), UINT64_MAX, kTestTimeout))
+        .version;
   }
 
   TestCluster cluster_;
@@ -134,6 +141,56 @@ TEST_F(TopologyTest, DamagedCopiesOfTheSavedTopologyAreRepaired) {
       return is_saved() && read_file(directory / "topology") == read_file(directory / "data/topology");
     }));
   }
+}
+
+// The nodes end up as after a write that was confirmed when its caller had stopped waiting.
+TEST_F(TopologyTest, ChangeThatOnlyShardZeroStoresIsAdoptedWithoutAnotherChange) {
+  cluster_.start_all_nodes();
+  const Topology original = client_.fetch_topology();
+  add_node();
+  cluster_.stop_all_nodes();
+  const ClusterConfig& config = cluster_.get_config();
+  for (const NodeConfig& node : config.nodes)
+    throw_on_error(
+        write_topology_file(node.data_directory, config.cluster_id, {original.cluster_version, original}));
+  cluster_.start_all_nodes();
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
+    EXPECT_TRUE(wait_until([&] { return fetch_topology_version(node) > original.version; }));
+    EXPECT_EQ(cluster_.get_status(node).counters().at("sends"), 0);
+  }
+}
+
+TEST_F(TopologyTest, NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone) {
+  cluster_.start_all_nodes();
+  cluster_.stop_node(1);
+  grown_config_.nodes[0].is_dedicated = true;
+  add_node();
+  throw_on_error(join_cluster(grown_config_, 0, client_.fetch_topology()));
+  const auto server = get_value_or_throw(start_server(grown_config_, {.node = 0}));
+  ASSERT_TRUE(wait_until([&] { return client_.fetch_topology().nodes.at(3).is_active(); }));
+  EXPECT_TRUE(client_.get_topology().nodes.at(3).is_dedicated);
+  cluster_.stop_all_nodes();
+  cluster_.start_node(1);
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::any_of(cluster_.get_status(1).links(), [](const v1::LinkStatus& link) {
+      return link.node_name() == "new-1" && link.is_connected();
+    });
+  }));
+}
+
+TEST_F(TopologyTest, LargeRequestIsRefusedAndALongNameIsNotEchoed) {
+  cluster_.start_all_nodes();
+  const auto send_request = [&](size_t name_bytes) {
+    v1::ChangeTopologyRequest request;
+    request.set_cluster_id(cluster_.get_config().cluster_id);
+    (*request.mutable_permit_sites()->mutable_by_home_site())["a"].add_names(std::string(name_bytes, 'x'));
+    v1::TopologyResponse response;
+    return v1::TopologyAdmin::NewStub(cluster_.connect_to_node(0))
+        ->ChangeTopology(make_context().get(), request, &response)
+        .error_message();
+  };
+  EXPECT_THAT(send_request(1 << 20), HasSubstr("the limit is 262144"));
+  EXPECT_THAT(send_request(20'000), HasSubstr("the cluster has no site"));
 }
 
 TEST_F(TopologyTest, ChangeWithoutAQuorumOfShardZeroFailsWithItsCause) {

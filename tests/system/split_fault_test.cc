@@ -3,6 +3,8 @@
 
 #include <future>
 
+#include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "system/command_fixture.h"
 
 namespace tideline {
@@ -74,6 +76,30 @@ TEST_F(SplitCommandTest, RefusesBadArgumentsAndMovesAPartitionWithItsRequestIds)
   EXPECT_THAT(run_on_cluster({"split-shard", "--all"}), is_success("shard 10 has taken half of shard 4"));
   EXPECT_TRUE(execute_at(kVirginia, make_deposit("oregon/shop", 7), "deposit").is_duplicate);
   EXPECT_EQ(read_balance(kSingapore, "oregon/shop"), 7);
+}
+
+TEST_F(SplitCommandTest, RepeatFinishesAnInterruptedCommand) {
+  start_cluster({.round_trip_scale = 0.2});
+  // The command ends after its first request.
+  TopologyClient(cluster_->get_config(), make_admin_credentials({}, "")).split_shard(0, kTimeout);
+  EXPECT_THAT(
+      admin_->wait_until_healthy(kTimeout).list_warnings(),
+      testing::Contains(testing::HasSubstr("`tideline split-shard` of shard 0 that has not finished")));
+  EXPECT_THAT(run_on_cluster({"split-shard", "--all"}),
+              is_success("shard 5 has taken half of shard 0, as an earlier command requested"));
+  EXPECT_EQ(admin_->wait_until_healthy(kTimeout).shards.size(), 10);
+  EXPECT_THAT(run_on_cluster({"split-shard", "0"}), is_success("shard 10 has taken half of shard 0\n"));
+}
+
+TEST_F(SplitCommandTest, DoesNotStartWhileAnotherShardIsDown) {
+  start_cluster({.round_trip_scale = 0.2});
+  cluster_->kill_nodes({kTokyo, kSingapore});
+  EXPECT_THAT(run_on_cluster({"split-shard", "0", "--timeout", "1s"}),
+              is_failure("shard 0 was not split, because"));
+  EXPECT_THAT(run_on_cluster({"split-shard", "--partition", "virginia/shop", "--timeout", "1s"}),
+              is_failure("shard 0 was not split, because"));
+  heal_cluster();
+  EXPECT_EQ(admin_->wait_until_settled(kTimeout).shards.size(), 5);
 }
 
 }  // namespace

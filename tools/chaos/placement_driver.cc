@@ -75,8 +75,9 @@ void PlacementDriver::send_random_request() {
   if (topology.shards.size() >= max_shard_count_ || !random_.draw_chance(25))
     return move_random_replica(topology);
   const auto shard = static_cast<ShardId>(random_.draw_index(topology.shards.size()));
-  client_.split_shard(shard, kRequestTimeout);
+  const ShardId child = client_.split_shard(shard, kRequestTimeout);
   record_request("shard split", fmt::format("shard {}", shard));
+  client_.acknowledge_splits({child}, kRequestTimeout);
 }
 
 // The shard may already be moving, and the target may be down.

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -60,6 +61,17 @@ VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
                       static_cast<int64_t>(report.reserve_bytes - report.available_bytes));
   });
   return worst == volumes_.end() ? VolumeReport() : worst->report;
+}
+
+uint64_t DataVolumes::get_spare_bytes() const {
+  std::optional<uint64_t> spare_bytes;
+  for (const auto& [report, has_data, device] : volumes_) {
+    if (!has_data && report.directory == data_directory_) continue;
+    const uint64_t byte_count =
+        report.available_bytes - std::min(report.available_bytes, report.reserve_bytes);
+    spare_bytes = std::min(spare_bytes.value_or(byte_count), byte_count);
+  }
+  return spare_bytes.value_or(0);
 }
 
 UsableDiskBytes DataVolumes::measure_usable_bytes(

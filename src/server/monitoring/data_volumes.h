@@ -27,6 +27,9 @@ class DataVolumes {
   // Measures all volumes, and returns the one that is shortest of space. Each volume with data must have room
   // for all of `working_bytes`.
   VolumeReport measure_volumes(uint64_t working_bytes);
+  // Returns the least free space above the reserve, at the last measure_volumes, among the volumes with data
+  // and the one that gets new replicas.
+  uint64_t get_spare_bytes() const;
   // Measures the volumes with data, and returns their least get_usable_disk_bytes.
   UsableDiskBytes measure_usable_bytes(
       uint64_t working_bytes, const std::function<uint64_t(uint64_t device)>& get_pending_bytes) const;

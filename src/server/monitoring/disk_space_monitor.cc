@@ -36,6 +36,7 @@ void DiskSpaceMonitor::measure_space() {
   const VolumeReport volume = volumes_.measure_volumes(working_bytes);
   available_bytes_ = volume.available_bytes;
   reserve_bytes_ = volume.reserve_bytes;
+  spare_bytes_ = volumes_.get_spare_bytes();
   storage.set_disk_reserve(volume.reserve_bytes);
   storage.set_disk_space_low(volume.space != DiskSpace::kSufficient);
   UsableDiskBytes usable_bytes = volumes_.measure_usable_bytes(

@@ -21,6 +21,8 @@ class DiskSpaceMonitor {
   DiskSpace get_space() const { return space_; }
   uint64_t get_available_bytes() const { return available_bytes_; }
   uint64_t get_reserve_bytes() const { return reserve_bytes_; }
+  // See DataVolumes::get_spare_bytes. Thread-safe.
+  uint64_t get_spare_bytes() const { return spare_bytes_; }
 
  private:
   void measure_space();
@@ -30,6 +32,7 @@ class DiskSpaceMonitor {
   std::atomic<uint64_t> available_bytes_ = 0;
   std::atomic<DiskSpace> space_ = DiskSpace::kSufficient;
   std::atomic<uint64_t> reserve_bytes_ = 0;
+  std::atomic<uint64_t> spare_bytes_ = 0;
   std::promise<void> stop_request_;
   std::thread thread_;
 };

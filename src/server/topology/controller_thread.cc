@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "server/logging.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kIdleInterval = std::chrono::seconds(1);
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
 // A new controller first waits for the reports of all nodes.
 constexpr Duration kStartDelay = 5 * kIdleInterval / 2;
+// The controller's node reads the stored topology this often.
+constexpr Duration kReadInterval = std::chrono::seconds(1);
 // These two also bound how long the destructor waits.
 constexpr Duration kSampleTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = std::chrono::seconds(3);
@@ -35,12 +38,15 @@ bool has_pending_step(const Topology& topology) {
 
 // No node counts as absent while `own_node` has no link to another site, since the fault is then its own.
 std::vector<bool> list_absent_nodes(const Topology& topology, NodeId own_node,
-                                    const std::vector<LinkState>& links) {
+                                    const std::vector<LinkState>& links,
+                                    const std::vector<LinkState>& previous_links) {
   std::vector<bool> is_absent(topology.nodes.size());
   bool has_remote_link = false;
   for (NodeId node = 0; node < std::min(links.size(), is_absent.size()); ++node) {
     if (node == own_node || !topology.nodes[node].is_active()) continue;
-    is_absent[node] = !links[node].is_connected && links[node].relay == kNoNode;
+    const bool has_restarted = node < previous_links.size() && previous_links[node].process_count > 0 &&
+                               links[node].process_count > previous_links[node].process_count;
+    is_absent[node] = has_restarted || (!links[node].is_connected && links[node].relay == kNoNode);
     has_remote_link |= links[node].is_connected && topology.nodes[node].site != topology.nodes[own_node].site;
   }
   return has_remote_link ? is_absent : std::vector<bool>(is_absent.size());
@@ -88,8 +94,12 @@ void ControllerThread::run_iteration(const Topology& topology) {
         encode(ReportMessage{node_, controller_node, report}));
   }
   if (const std::optional<ControllerStep> step =
-          run_controller(topology, controller_node, links, std::move(report)))
+          run_controller(topology, controller_node, links, std::move(report))) {
     store_step(topology, *step);
+  } else if (const Time now = read_monotonic_clock(); controller_node == node_ && now >= next_read_time_) {
+    next_read_time_ = now + kReadInterval;
+    log_failure(changer_.read_stored_topology(now + kChangeTimeout));
+  }
 }
 
 std::optional<ControllerStep> ControllerThread::run_controller(const Topology& topology,
@@ -98,7 +108,8 @@ std::optional<ControllerStep> ControllerThread::run_controller(const Topology& t
                                                                LoadReport own_report) {
   const std::lock_guard lock(mutex_);
   const Time now = read_monotonic_clock();
-  absences_.record_sample(list_absent_nodes(topology, node_, links), now);
+  absences_.record_sample(list_absent_nodes(topology, node_, links, previous_links_), now);
+  previous_links_ = links;
   if (controller_node != node_) {
     controller_.reset();
   } else if (!controller_) {
@@ -133,8 +144,17 @@ void ControllerThread::store_step(const Topology& topology, const ControllerStep
     latest = step.topology;
     return absl::OkStatus();
   };
-  if (!changer_.change_topology(apply_step, read_monotonic_clock() + kChangeTimeout).ok()) return;
+  const absl::Status status = changer_.change_topology(apply_step, read_monotonic_clock() + kChangeTimeout);
+  log_failure(status);
+  if (!status.ok()) return;
   for (const std::string& change : step.changes) log_event("placement changed", {{"change", change}});
+}
+
+void ControllerThread::log_failure(const absl::Status& status) {
+  const bool is_repeated = std::exchange(last_status_, status) == status;
+  if (status.ok() || absl::IsAborted(status) || is_repeated || runtime_.get_state() != NodeState::kServing)
+    return;
+  log_event("the controller cannot update the topology", {{"cause", std::string(status.message())}});
 }
 
 }  // namespace tideline

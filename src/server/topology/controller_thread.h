@@ -29,11 +29,17 @@ class ControllerThread {
   // Records the reports for this node, and relays the others.
   void receive_reports(Time now);
   void store_step(const Topology& topology, const ControllerStep& step);
+  // Logs a failed change or read of the topology, unless the last one had the same cause.
+  void log_failure(const absl::Status& status);
 
   NodeRuntime& runtime_;
   TopologyChanger& changer_;
   const NodeId node_;
   LoadReporter reporter_;
+  // The links at the last iteration.
+  std::vector<LinkState> previous_links_;
+  Time next_read_time_ = Time::min();
+  absl::Status last_status_;
 
   // Guards the members up to the next blank line.
   mutable std::mutex mutex_;

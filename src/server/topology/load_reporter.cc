@@ -36,11 +36,9 @@ std::vector<uint32_t> list_round_trips(const Topology& topology, const std::vect
 
 LoadReport LoadReporter::make_report(const Topology& topology, const std::vector<WorkerStatus>& workers,
                                      const std::vector<LinkState>& links, Time now) {
-  const DiskSpaceMonitor& disk = monitor_.get_disk_monitor();
-  const uint64_t available_bytes = disk.get_available_bytes();
   LoadReport report{.topology_version = topology.version,
                     .worker_count = static_cast<uint32_t>(workers.size()),
-                    .spare_disk_bytes = available_bytes - std::min(available_bytes, disk.get_reserve_bytes()),
+                    .spare_disk_bytes = monitor_.get_disk_monitor().get_spare_bytes(),
                     .round_trips_ms = list_round_trips(topology, links)};
   std::map<ShardId, uint64_t> store_sizes = monitor_.get_runtime().get_storage().get_store_sizes();
   std::map<ShardId, RateMeter> earlier_rates = std::exchange(log_rates_, {});

@@ -22,7 +22,14 @@ TopologyChanger::TopologyChanger(NodeRuntime& runtime) : runtime_(runtime) {
 }
 
 absl::Status TopologyChanger::change_topology(const TopologyUpdate::Change& change, Time deadline) {
-  const std::lock_guard lock(mutex_);
+  // ThreadSanitizer does not know the call behind std::timed_mutex, so this polls.
+  std::unique_lock lock(mutex_, std::defer_lock);
+  while (!lock.try_lock()) {
+    if (!can_continue(deadline))
+      return absl::UnavailableError(
+          "shard 0, which stores the topology, has not confirmed the change (it is busy with another)");
+    std::this_thread::sleep_for(kAnswerPollInterval);
+  }
   TopologyCache& cache = runtime_.get_topology_cache();
   TopologyUpdate update(runtime_.get_config().cluster_id, *cache.get_topology(), change,
                         generate_unique_id());
@@ -44,6 +51,10 @@ absl::Status TopologyChanger::change_topology(const TopologyUpdate::Change& chan
                   cause == Cause::kNone ? "" : fmt::format(" ({})", get_name(cause))));
 }
 
+absl::Status TopologyChanger::read_stored_topology(Time deadline) {
+  return change_topology([](Topology& /*topology*/) { return absl::OkStatus(); }, deadline);
+}
+
 bool TopologyChanger::can_continue(Time deadline) const {
   return runtime_.get_state() == NodeState::kServing && read_monotonic_clock() < deadline;
 }
@@ -51,7 +62,7 @@ bool TopologyChanger::can_continue(Time deadline) const {
 std::optional<std::string> TopologyChanger::execute_transaction(const Transaction& transaction,
                                                                 Time deadline) {
   const uint16_t queue_index = runtime_.get_system_queue_index();
-  SendBatch batch{queue_index};
+  SendBatch batch{.frontend_index = queue_index, .is_internal = true};
   append_encoded(batch.sends, SendHeader{.slot = ++last_slot_, .origin = 0}, encode(transaction));
   runtime_.get_worker(runtime_.get_worker_index(0)).post_sends(std::move(batch));
   std::optional<std::string> final_answer;

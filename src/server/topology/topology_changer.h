@@ -19,6 +19,9 @@ class TopologyChanger {
   // Returns once shard 0 has confirmed a topology with `change`, and this node has adopted it. After
   // kUnavailable, the change may have been made. Thread-safe.
   absl::Status change_topology(const TopologyUpdate::Change& change, Time deadline);
+  // Adopts the topology that shard 0 stores. It is later than that of every node if the caller of a change
+  // got no answer. Thread-safe.
+  absl::Status read_stored_topology(Time deadline);
 
  private:
   bool can_continue(Time deadline) const;

@@ -8,6 +8,7 @@
 #include "server/frontend/call.h"
 #include "server/logging.h"
 #include "server/topology/controller_thread.h"
+#include "server/topology/topology_announcer.h"
 #include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
@@ -18,10 +19,27 @@ using Request = v1::ChangeTopologyRequest;
 constexpr Duration kMaxChangeTime = std::chrono::seconds(30);
 // A DNS name and a port.
 constexpr size_t kMaxAddressBytes = 260;
+// The largest request is that of permit-sites, with a list of sites for each site.
+constexpr size_t kMaxChangeRequestBytes = size_t{256} << 10;
+constexpr size_t kMaxLoggedRequestBytes = 2048;
+
+grpc::Status check_request_size(const google::protobuf::Message& request, size_t max_bytes) {
+  const size_t byte_count = request.ByteSizeLong();
+  if (byte_count <= max_bytes) return grpc::Status::OK;
+  return {grpc::StatusCode::INVALID_ARGUMENT,
+          fmt::format("the request has {} bytes; the limit is {}", byte_count, max_bytes)};
+}
+
+// The last quarter of the caller's time is for the answer's way back.
+Time compute_deadline(const grpc::ServerContext& context) {
+  const auto remaining_time =
+      std::chrono::duration_cast<Duration>(context.deadline() - std::chrono::system_clock::now());
+  return read_monotonic_clock() + std::min(kMaxChangeTime, remaining_time / 4 * 3);
+}
 
 absl::Status add_node(Topology& topology, const Request::NewNode& node) {
   for (const std::string& name : {node.name(), node.site()}) {
-    if (const std::string error = find_name_error(name); !error.empty())
+    if (const std::string error = find_name_error(name.substr(0, kMaxAddressBytes)); !error.empty())
       return absl::InvalidArgumentError(error);
   }
   for (const std::string& text : {node.peer_address(), node.client_address()}) {
@@ -30,19 +48,25 @@ absl::Status add_node(Topology& topology, const Request::NewNode& node) {
       return absl::InvalidArgumentError(
           fmt::format("{:?} is not a reachable HOST:PORT", text.substr(0, kMaxAddressBytes)));
   }
-  return register_node(topology, {node.name(), node.site(), node.peer_address(), node.client_address()});
+  return register_node(
+      topology, {node.name(), node.site(), node.peer_address(), node.client_address(), node.is_dedicated()});
 }
 
 absl::Status set_permitted_sites(Topology& topology, const Request::PermittedSites& request) {
   std::map<std::string, std::vector<std::string>> site_names;
   for (const auto& [home_site, list] : request.by_home_site())
     site_names[home_site].assign(list.names().begin(), list.names().end());
-  const absl::Status status = permit_sites(topology, site_names);
-  return status.ok() ? check_permitted_sites(topology) : status;
+  absl::Status status = permit_sites(topology, site_names);
+  if (!status.ok() || !request.has_default_sites()) return status;
+  const auto& default_names = request.default_sites().names();
+  return restrict_other_sites(topology, site_names, {default_names.begin(), default_names.end()});
 }
 
-void describe_moves(const ControllerStatus& status, v1::MovesResponse& response) {
+void describe_moves(const Topology& topology, const ControllerStatus& status, v1::MovesResponse& response) {
   response.set_has_controller(true);
+  response.set_topology_version(topology.version);
+  for (const auto& [shard, node] : status.nodes_without_split_space)
+    (*response.mutable_nodes_without_split_space())[shard] = topology.nodes[node].name;
   for (const ActiveMove& move : status.active_moves) {
     v1::MovesResponse::ActiveMove& target = *response.add_active_moves();
     target.set_shard(move.shard);
@@ -64,7 +88,8 @@ class TopologyService final : public v1::TopologyAdmin::Service {
       : runtime_(monitor.get_runtime()),
         authorizer_(authorizer),
         changer_(runtime_),
-        controller_(monitor, changer_) {}
+        controller_(monitor, changer_),
+        announcer_(runtime_) {}
 
   grpc::Status GetTopology(grpc::ServerContext* context, const v1::GetTopologyRequest* request,
                            v1::TopologyResponse* response) override {
@@ -76,35 +101,55 @@ class TopologyService final : public v1::TopologyAdmin::Service {
   grpc::Status ChangeTopology(grpc::ServerContext* context, const Request* request,
                               v1::TopologyResponse* response) override {
     grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
+    if (status.ok()) status = check_request_size(*request, kMaxChangeRequestBytes);
     if (status.ok()) status = check_serving(runtime_);
+    if (status.ok()) status = check_cluster_id(request->cluster_id());
     if (!status.ok()) return status;
-    if (const std::string& cluster_id = runtime_.get_config().cluster_id;
-        request->cluster_id() != cluster_id) {
-      return {grpc::StatusCode::UNAVAILABLE, fmt::format("node {} of cluster {} answers there",
-                                                         runtime_.get_node_config().name, cluster_id)};
-    }
     log_event("topology change requested",
-              {{"request", request->ShortDebugString()}, {"client", context->peer()}});
-    // The last quarter of the caller's time is for the answer's way back.
-    const auto remaining_time =
-        std::chrono::duration_cast<Duration>(context->deadline() - std::chrono::system_clock::now());
-    status = make_grpc_status(
-        changer_.change_topology([&](Topology& topology) { return apply_change(*request, topology); },
-                                 read_monotonic_clock() + std::min(kMaxChangeTime, remaining_time / 4 * 3)));
+              {{"request", request->ShortDebugString().substr(0, kMaxLoggedRequestBytes)},
+               {"client", context->peer()}});
+    status = make_grpc_status(changer_.change_topology(
+        [&](Topology& topology) { return apply_change(*request, topology); }, compute_deadline(*context)));
     if (status.ok()) describe_topology(/*min_version=*/0, *response);
     return status;
   }
 
-  grpc::Status GetMoves(grpc::ServerContext* context, const v1::GetMovesRequest* /*request*/,
+  grpc::Status GetMoves(grpc::ServerContext* context, const v1::GetMovesRequest* request,
                         v1::MovesResponse* response) override {
-    grpc::Status permission = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
-    if (!permission.ok()) return permission;
-    if (const auto status = controller_.get_status(*runtime_.get_current_topology()))
-      describe_moves(*status, *response);
+    grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kAdmin).status;
+    if (status.ok() && request->reads_stored_topology())
+      status = make_grpc_status(changer_.read_stored_topology(compute_deadline(*context)));
+    if (!status.ok()) return status;
+    const std::shared_ptr<const Topology> topology = runtime_.get_current_topology();
+    if (const auto moves = controller_.get_status(*topology)) describe_moves(*topology, *moves, *response);
     return grpc::Status::OK;
   }
 
+  grpc::Status OfferTopology(grpc::ServerContext* context, const v1::OfferTopologyRequest* request,
+                             v1::OfferTopologyResponse* /*response*/) override {
+    grpc::Status status = authorizer_.check_caller(*context, CertificateRole::kNode).status;
+    const std::optional<CertificateIdentity> caller = find_caller_identity(*context);
+    // Unlike a node, an admin cannot know that a topology is confirmed.
+    if (status.ok() && caller && caller->role != CertificateRole::kNode)
+      status = {grpc::StatusCode::PERMISSION_DENIED, "only a node may offer a topology"};
+    if (status.ok()) status = check_request_size(*request, kMaxValueBytes + kMaxChangeRequestBytes);
+    if (status.ok()) status = check_cluster_id(request->cluster_id());
+    if (!status.ok()) return status;
+    const std::optional<Topology> topology = decode_topology(request->topology());
+    if (!topology) return {grpc::StatusCode::INVALID_ARGUMENT, "this release cannot decode the topology"};
+    if (caller && !topology->has_node(topology->find_node(caller->name)))
+      return {grpc::StatusCode::PERMISSION_DENIED, fmt::format("the topology has no node {}", caller->name)};
+    return make_grpc_status(runtime_.get_topology_cache().adopt_topology(*topology));
+  }
+
  private:
+  grpc::Status check_cluster_id(const std::string& requested_id) const {
+    const std::string& cluster_id = runtime_.get_config().cluster_id;
+    if (requested_id == cluster_id) return grpc::Status::OK;
+    return {grpc::StatusCode::UNAVAILABLE,
+            fmt::format("node {} of cluster {} answers there", runtime_.get_node_config().name, cluster_id)};
+  }
+
   void describe_topology(uint64_t min_version, v1::TopologyResponse& response) const {
     const std::shared_ptr<const Topology> topology = runtime_.get_current_topology();
     response.set_cluster_id(runtime_.get_config().cluster_id);
@@ -137,6 +182,10 @@ class TopologyService final : public v1::TopologyAdmin::Service {
         return split_shard_once(topology, request.split_shard().shard(), request.split_shard().shard_count());
       case Request::kSplitPartition:
         return split_partition(topology, request.split_partition());
+      case Request::kAcknowledgeSplits:
+        return acknowledge_splits(topology,
+                                  {request.acknowledge_splits().shards().data(),
+                                   static_cast<size_t>(request.acknowledge_splits().shards_size())});
       case Request::kUnpinShard:
         return unpin_shard(topology, request.unpin_shard());
       case Request::kDrainNode:
@@ -169,6 +218,7 @@ class TopologyService final : public v1::TopologyAdmin::Service {
   Authorizer& authorizer_;
   TopologyChanger changer_;
   ControllerThread controller_;
+  TopologyAnnouncer announcer_;
 };
 
 }  // namespace

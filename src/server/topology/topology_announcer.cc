@@ -1,0 +1,70 @@
+#include "server/topology/topology_announcer.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+
+#include "admin/admin_credentials.h"
+#include "admin/admin_rpc.h"
+#include "admin/topology_client.h"
+#include "config/stored_config.h"
+#include "server/logging.h"
+#include "tideline/v1/topology.grpc.pb.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::seconds(2);
+// It also bounds how long the destructor waits for each call.
+constexpr Duration kCallTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+TopologyAnnouncer::TopologyAnnouncer(NodeRuntime& runtime)
+    : runtime_(runtime), thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
+
+void TopologyAnnouncer::run_loop(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "announcer");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_condition;
+  while (!stop_condition.wait_for(lock, stop_token, kCheckInterval,
+                                  [&] { return stop_token.stop_requested(); })) {
+    const std::shared_ptr<const Topology> topology = runtime_.get_current_topology();
+    // Every node has at least the first version.
+    if (topology->original_fingerprint == 0) continue;
+    const std::vector<LinkState> links = runtime_.get_peer_exchange().get_links();
+    // A node with a higher id was added after this one.
+    for (NodeId peer = 0; peer < runtime_.get_options().node && !stop_token.stop_requested(); ++peer) {
+      if (topology->has_node(peer) && (peer >= links.size() || !links[peer].is_connected))
+        offer_topology(*topology, topology->nodes[peer]);
+    }
+  }
+}
+
+void TopologyAnnouncer::offer_topology(const Topology& topology, const Topology::Node& peer) const {
+  const ClusterConfig& config = runtime_.get_config();
+  const std::string& own_name = runtime_.get_node_config().name;
+  std::shared_ptr<grpc::Channel> channel;
+  try {
+    channel = create_admin_channel(find_client_address(config, peer),
+                                   make_node_credentials(config.tls_directory, own_name));
+  } catch (const std::runtime_error& error) {
+    return log_event("cannot ask a peer for its topology", {{"peer", peer.name}, {"cause", error.what()}});
+  }
+  const absl::StatusOr<TopologyReport> report =
+      fetch_topology_report(channel, /*min_version=*/0, kCallTimeout);
+  if (!report.ok() || report->cluster_id != config.cluster_id || !report->topology ||
+      report->topology->find_node(own_name) != kNoNode)
+    return;
+  v1::OfferTopologyRequest request;
+  request.set_cluster_id(config.cluster_id);
+  request.set_topology(encode(topology));
+  v1::OfferTopologyResponse response;
+  const grpc::Status status =
+      call_method(channel, &v1::TopologyAdmin::Stub::OfferTopology, request, response, kCallTimeout);
+  log_event("offered the topology to a peer that does not know this node",
+            {{"peer", peer.name}, {"result", status.ok() ? "accepted" : describe_failure(status)}});
+}
+
+}  // namespace tideline

@@ -1,0 +1,26 @@
+// A node accepts only the peers of its own topology, and learns later topologies from them. One that was
+// absent when this node was added may have no other peer left, so this node sends it the topology through its
+// client address.
+#pragma once
+
+#include <thread>
+
+#include "server/runtime/node_runtime.h"
+
+namespace tideline {
+
+class TopologyAnnouncer {
+ public:
+  // `runtime` has started its node, and must outlive this object.
+  explicit TopologyAnnouncer(NodeRuntime& runtime);
+
+ private:
+  void run_loop(const std::stop_token& stop_token);
+  // Does nothing unless `peer` answers with a topology that lacks this node.
+  void offer_topology(const Topology& topology, const Topology::Node& peer) const;
+
+  NodeRuntime& runtime_;
+  std::jthread thread_;
+};
+
+}  // namespace tideline
