@@ -64,6 +64,7 @@ NODE_CALLERS = {
     "/tideline.v1.TopologyAdmin/GetTopology": ADMINS | NODE,
     "/tideline.v1.TopologyAdmin/ChangeTopology": ADMINS,
     "/tideline.v1.TopologyAdmin/GetMoves": ADMINS,
+    "/tideline.v1.TopologyAdmin/OfferTopology": NODE,
 }
 # An archiver implements no other method.
 ARCHIVER_CALLERS = {REFLECTION_METHOD: CLIENTS, "/tideline.v1.Feed/ReadFeed": READING_CLIENTS}
