@@ -19,7 +19,8 @@ inline CLI::Option* add_duration_option(CLI::App& command, const std::string& na
   const auto parse_value = [=](const std::string& text) {
     const std::optional<Duration> value = parse_duration(text);
     if (!value)
-      throw CLI::ValidationError(name, "expected a duration with a unit, such as 70ms or 2s; found " + text);
+      throw CLI::ValidationError(name, "expected a duration with a unit, such as 70ms or 2s; found " + text +
+                                           explain_duration_error(text));
     if (*value > kMaxFlagDuration)
       throw CLI::ValidationError(name, "expected at most 100 years; found " + text);
     set_value(*value);

@@ -1,6 +1,7 @@
 #include "config/units.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -47,9 +48,19 @@ std::string format_quantity(uint64_t quantity, std::span<const Unit> units) {
   return fmt::format("{}{}", quantity / unit->factor, unit->name);
 }
 
+bool has_ambiguous_unit(std::string_view text) {
+  return absl::EndsWith(absl::StripTrailingAsciiWhitespace(std::string(text)), "M");
+}
+
 }  // namespace
 
+std::string explain_duration_error(std::string_view text) {
+  return has_ambiguous_unit(text) ? "; M could mean minutes or months, so write m for minutes, or d for days"
+                                  : "";
+}
+
 std::optional<Duration> parse_duration(std::string_view text) {
+  if (has_ambiguous_unit(text)) return std::nullopt;
   const std::optional<uint64_t> microseconds = parse_quantity(text, kDurationUnits);
   if (!microseconds) return std::nullopt;
   return Duration(*microseconds);

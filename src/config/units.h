@@ -10,8 +10,11 @@
 
 namespace tideline {
 
-// Accepts a non-negative number with the unit us, ms, s, m or h, such as "70ms" or "1.5 s".
+// Accepts a non-negative number with the unit us, ms, s, m, h or d, such as "70ms" or "1.5 s". Case is
+// ignored, but M is refused.
 std::optional<Duration> parse_duration(std::string_view text);
+// Returns a clause to append to the error for a `text` that parse_duration refuses, or an empty string.
+std::string explain_duration_error(std::string_view text);
 std::string format_duration(Duration duration);
 
 // Accepts a number with an optional unit in any case: B, kB to TB (powers of 1000) or KiB to TiB (of 1024).

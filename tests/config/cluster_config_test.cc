@@ -255,9 +255,12 @@ TEST(PlacementTest, MapsEveryPrefixWithFewerShardsThanSites) {
 
 TEST(UnitsTest, ParsesQuantitiesAndRefusesOtherText) {
   EXPECT_EQ(parse_duration(" 1.5 s"), 1500ms);
+  EXPECT_EQ(parse_duration("12m"), 12min);
+  EXPECT_EQ(parse_duration("2H"), 2h);
   EXPECT_EQ(parse_byte_count("1.5gib"), 3ULL << 29);
   EXPECT_EQ(parse_byte_count("8 GB"), 8'000'000'000);
-  for (const char* text : {"", "5", "-1s", "infs", "nans", "1,5s", "5 seconds", "99999999999999h"}) {
+  for (const char* text :
+       {"", "5", "-1s", "infs", "nans", "1,5s", "5 seconds", "99999999999999h", "12M", " 1.5 M "}) {
     EXPECT_EQ(parse_duration(text), std::nullopt) << text;
   }
 }
