@@ -237,5 +237,37 @@ TEST_F(ExpiryTest, RequestedPurgeSurvivesARestartAndLeavesNoDeletedValueInAnyFil
   EXPECT_EQ(count_entries(node_.scan_rows({"p", "", "", false, 1000, SIZE_MAX})), 200);
 }
 
+TEST_F(ExpiryTest, PurgeWaitsForAnEarlierPinOfBufferedRowsButNotForALaterOne) {
+  const std::string secret = make_random_bytes(64, 1);
+  node_.get_store().write_row(make_key("p", "name"), Value::make_bytes(secret), {get_clock(10)});
+  ASSERT_TRUE(get_reader().create_pin(1, get_clock(10)) && get_reader().seal_pin(1, get_clock(10)));
+  get_reader().start_page(1, 1, {.content = PageContent::kSum});
+  ASSERT_EQ(wait_for_result().page.non_integer_count, 1);
+  node_.get_store().write_row(make_key("p", "name"), Value{}, {get_clock(15)});
+  horizons_.purge = {get_clock(20), get_clock(20)};
+  // A store without a pin shows how long the purge takes.
+  node_.get_store(1).set_horizons({.clock = get_clock(1000), .purge = horizons_.purge});
+  publish_horizons();
+  const auto is_purged = [&](ShardId purged_shard) {
+    ++checkpoint_index_;
+    for (const ShardId shard : {0, 1}) {
+      node_.append_epoch(shard, checkpoint_index_, 1, "clock");
+      node_.sync_log();
+      if (node_.get_store(shard).is_checkpoint_due()) node_.save_checkpoint(checkpoint_index_, "", shard);
+    }
+    return node_.get_store(purged_shard).get_purged_scope() == horizons_.purge;
+  };
+  run_until([&] { return is_purged(1); });
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  run_until([&] { return is_purged(0) || std::chrono::steady_clock::now() >= end_time; });
+  ASSERT_FALSE(is_purged(0));
+
+  ASSERT_TRUE(get_reader().create_pin(2, horizons_.clock) && get_reader().seal_pin(2, horizons_.clock));
+  get_reader().release_pin(1);
+  run_until([&] { return is_purged(0); });
+  node_.close();
+  EXPECT_THAT(find_files_with(secret), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tideline

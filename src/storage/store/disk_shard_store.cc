@@ -44,7 +44,7 @@ DiskShardStore::DiskShardStore(StoreContext& context, const Path& directory, siz
                      [this](std::vector<QueuedRead>& reads) {
                        post_to_worker([&] { std::ranges::move(reads, std::back_inserter(inbox_.reads)); });
                      }),
-      versioned_reader_(context, directory, view_, cache_, hooks_.wake_worker,
+      versioned_reader_(context, directory, view_, cache_, versions_.get_purge_blockers(), hooks_.wake_worker,
                         [this] { update_read_mode(); }),
       commit_queue_(context.flush_pool),
       receiver_(context, versions_),

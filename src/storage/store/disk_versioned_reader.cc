@@ -18,11 +18,14 @@ constexpr auto kPinReviewInterval = std::chrono::milliseconds(100);
 
 DiskVersionedReader::DiskVersionedReader(StoreContext& context, Path directory,
                                          std::shared_ptr<const StoreView> view,
-                                         std::optional<ItemCache>& cache, std::function<void()> wake_worker,
+                                         std::optional<ItemCache>& cache,
+                                         std::shared_ptr<PurgeBlockers> purge_blockers,
+                                         std::function<void()> wake_worker,
                                          std::function<void()> on_activity_changed)
     : context_(context),
       directory_(std::move(directory)),
       cache_(cache),
+      purge_blockers_(std::move(purge_blockers)),
       wake_worker_(std::move(wake_worker)),
       on_activity_changed_(std::move(on_activity_changed)),
       views_(context, std::move(view)),
@@ -95,7 +98,7 @@ void DiskVersionedReader::discard_versions() {
 
 uint64_t DiskVersionedReader::get_min_unsealed_clock() const {
   uint64_t clock = kLatestClock;
-  for (const auto& [id, min_clock] : unsealed_pins_) clock = std::min(clock, min_clock);
+  for (const auto& [id, min_clock] : unsealed_pins_) clock = std::min(clock, *min_clock);
   return clock;
 }
 
@@ -168,16 +171,22 @@ void DiskVersionedReader::queue_read(QueuedRead read) {
 }
 
 bool DiskVersionedReader::create_pin(PinId id, uint64_t min_clock) {
-  if (views_.find_view(min_clock) == nullptr) return false;
-  TIDELINE_CHECK(!sealed_pins_.contains(id) && unsealed_pins_.emplace(id, min_clock).second);
+  const std::shared_ptr<const StoreView>* view = views_.find_view(min_clock);
+  if (view == nullptr) return false;
+  const auto token = std::make_shared<const uint64_t>(min_clock);
+  TIDELINE_CHECK(!sealed_pins_.contains(id) && unsealed_pins_.emplace(id, token).second);
+  purge_blockers_->add_blocker((*view)->version->horizons->purge, token);
   return true;
 }
 
 bool DiskVersionedReader::seal_pin(PinId id, uint64_t clock) {
   const std::shared_ptr<const StoreView>* view = views_.find_view(clock);
-  if (unsealed_pins_.erase(id) == 0 || view == nullptr) return false;
-  sealed_pins_[id] =
-      std::make_shared<PinnedRows>(context_, directory_, **view, clock, horizons_.find_item_horizons(clock));
+  // It blocks purges until the sealed pin does.
+  const auto unsealed_pin = unsealed_pins_.extract(id);
+  if (!unsealed_pin || view == nullptr) return false;
+  sealed_pins_[id] = std::make_shared<PinnedRows>(context_, directory_, **view, clock,
+                                                  horizons_.find_item_horizons(clock), purge_blockers_);
+  purge_blockers_->add_blocker((*view)->version->horizons->purge, sealed_pins_[id]);
   return true;
 }
 

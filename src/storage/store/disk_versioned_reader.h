@@ -15,8 +15,8 @@ class DiskVersionedReader final : public VersionedReader {
  public:
   // `directory` and `cache` are the store's. `on_activity_changed` follows each change of is_active.
   DiskVersionedReader(StoreContext& context, Path directory, std::shared_ptr<const StoreView> view,
-                      std::optional<ItemCache>& cache, std::function<void()> wake_worker,
-                      std::function<void()> on_activity_changed);
+                      std::optional<ItemCache>& cache, std::shared_ptr<PurgeBlockers> purge_blockers,
+                      std::function<void()> wake_worker, std::function<void()> on_activity_changed);
 
   // True if a read or a scan has arrived recently. The store must then index the items of each new buffer.
   bool is_active() const { return is_active_; }
@@ -62,12 +62,13 @@ class DiskVersionedReader final : public VersionedReader {
   StoreContext& context_;
   const Path directory_;
   std::optional<ItemCache>& cache_;
+  const std::shared_ptr<PurgeBlockers> purge_blockers_;
   const std::function<void()> wake_worker_;
   const std::function<void()> on_activity_changed_;
   RetainedViews views_;
   HorizonHistory horizons_;
-  // The min_clock of each pin that is not sealed.
-  std::map<PinId, uint64_t> unsealed_pins_;
+  // The min_clock of each pin that is not sealed. The pointer is the token with which it blocks purges.
+  std::map<PinId, std::shared_ptr<const uint64_t>> unsealed_pins_;
   std::map<PinId, std::shared_ptr<PinnedRows>> sealed_pins_;
   std::chrono::steady_clock::time_point next_pin_review_;
   // A thread of the maintenance pool sets it, and review_pins takes it.

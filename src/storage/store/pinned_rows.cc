@@ -44,11 +44,14 @@ Page fill_page(RowCursor& rows, const PageRequest& request, const Horizons* hori
 }  // namespace
 
 PinnedRows::PinnedRows(StoreContext& context, Path directory, const StoreView& view, uint64_t clock,
-                       std::shared_ptr<const Horizons> horizons)
+                       std::shared_ptr<const Horizons> horizons,
+                       std::shared_ptr<PurgeBlockers> purge_blockers)
     : context_(context),
       directory_(std::move(directory)),
       clock_(clock),
       horizons_(std::move(horizons)),
+      purge_blockers_(std::move(purge_blockers)),
+      purge_scope_(view.version->horizons->purge),
       oldest_buffer_(view.buffers.back().get()),
       version_(view.version->copy_without_filters()),
       buffers_(view.buffers) {
@@ -132,6 +135,8 @@ void PinnedRows::prepend_run(Family family, std::vector<TableInfo> infos) {
   for (TableInfo& info : infos) {
     auto table = std::make_shared<Table>(context_, directory_, std::move(info));
     table->set_obsolete(true);
+    // The file is removed some time after this object.
+    purge_blockers_->add_blocker(purge_scope_, table->get_file_token());
     run.append_table(std::move(table));
   }
   std::vector<Run>& runs = version_.runs[family];

@@ -12,6 +12,7 @@
 
 #include "storage/buffer/buffer_cursors.h"
 #include "storage/store/background_reads.h"
+#include "storage/store/purge_blockers.h"
 #include "storage/table/table_writer.h"
 
 namespace tideline {
@@ -29,7 +30,7 @@ class PinnedRows {
  public:
   // The worker constructs it, after it has written all rows at or below `clock`. `directory` is the store's.
   PinnedRows(StoreContext& context, Path directory, const StoreView& view, uint64_t clock,
-             std::shared_ptr<const Horizons> horizons);
+             std::shared_ptr<const Horizons> horizons, std::shared_ptr<PurgeBlockers> purge_blockers);
 
   bool has_buffers() const { return has_buffers_; }
   // True if replace_buffers could not write the tables, and `current_view` no longer has all the buffers.
@@ -63,6 +64,9 @@ class PinnedRows {
   const uint64_t clock_;
   // Those at clock_, or null if no item has expired.
   const std::shared_ptr<const Horizons> horizons_;
+  const std::shared_ptr<PurgeBlockers> purge_blockers_;
+  // That of the view's checkpoint.
+  const PurgeScope purge_scope_;
   // These two only identify what the view had.
   const WriteBuffer* const oldest_buffer_;
   std::vector<const Table*> store_tables_;

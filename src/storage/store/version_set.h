@@ -11,6 +11,7 @@
 #include "storage/store/compaction_space.h"
 #include "storage/store/merge_claims.h"
 #include "storage/store/purge.h"
+#include "storage/store/purge_blockers.h"
 #include "storage/store/version.h"
 #include "storage/table/table_writer.h"
 
@@ -36,12 +37,13 @@ class VersionSet {
              std::function<void(const Version&)> on_published);
   ~VersionSet();
 
-  // These four do not block.
+  // These five do not block.
   std::shared_ptr<const Version> get_version() const;
   void set_read_mode(StoreReadMode mode) { read_mode_ = mode; }
   // Reports the use of the store since the last call. Returns true if refresh_version should follow.
   bool record_usage(bool is_idle, uint64_t skipped_tombstone_count);
   const Path& get_directory() const { return directory_; }
+  const std::shared_ptr<PurgeBlockers>& get_purge_blockers() const { return purge_blockers_; }
 
   // Returns the current Version with its encoded manifest.
   std::pair<std::shared_ptr<const Version>, std::string> read_manifest() const;
@@ -58,7 +60,7 @@ class VersionSet {
   // Loads or releases filters after set_read_mode, and starts the compactions that are due.
   void refresh_version();
   // Raises Version::purged_scope towards `log_scope`, which the node's log has been purged of, as far as the
-  // tables have been purged and their predecessors removed.
+  // tables have been purged, their predecessors removed, and earlier pins released.
   void complete_purge(const PurgeScope& log_scope);
   // Reads the manifest and the tables from the disk. Passes the size of each read of a table to `on_read`.
   void verify_files(absl::FunctionRef<void(size_t)> on_read) const;
@@ -148,6 +150,7 @@ class VersionSet {
     PurgeScope scope;
     FileTokens files;
   } pending_purge_;
+  const std::shared_ptr<PurgeBlockers> purge_blockers_ = std::make_shared<PurgeBlockers>();
   // The number of installed snapshots. Each invalidates the running compactions.
   std::atomic<uint64_t> snapshot_count_ = 0;
   mutable std::mutex version_mutex_;

@@ -107,7 +107,9 @@ void VersionSet::complete_purge(const PurgeScope& log_scope) {
     if (scope <= version.purged_scope) return;
     pending_purge_ = {scope, obsolete_files_};
   }
-  if (!std::ranges::all_of(pending_purge_.files, &std::weak_ptr<const void>::expired)) return;
+  if (!std::ranges::all_of(pending_purge_.files, &std::weak_ptr<const void>::expired) ||
+      purge_blockers_->is_blocked(pending_purge_.scope))
+    return;
   version.purged_scope = pending_purge_.scope;
   commit_version(std::move(version));
 }
