@@ -13,7 +13,8 @@ namespace {
 // Leaves the outcome of each payment unknown, and refuses the first send that would resolve it.
 class OverloadedNodeScript {
  public:
-  explicit OverloadedNodeScript(const Workload& workload) : workload_(workload) {}
+  OverloadedNodeScript(const Workload& workload, std::promise<void>& first_resolution)
+      : workload_(workload), first_resolution_(&first_resolution) {}
 
   client::Answers operator()(const v1::Transaction& send, size_t /*send_index*/) {
     v1::Answer committed = client::make_answer(v1::COMMITTED);
@@ -26,18 +27,20 @@ class OverloadedNodeScript {
     // The retry hint exceeds the timeout, so the request ends.
     if (earlier_send_count == 1) return {client::make_abort(v1::OVERLOADED, 0, 3'600'000)};
     if (earlier_send_count == 2) return {client::make_abort(v1::OVERLOADED)};
+    if (first_resolution_ != nullptr) std::exchange(first_resolution_, nullptr)->set_value();
     const bool is_claim = send.operations_size() == 1;
     return {is_claim ? client::make_answer(v1::ID_CONFLICT) : committed};
   }
 
  private:
   const Workload& workload_;
+  std::promise<void>* first_resolution_;
   std::map<std::string, int> send_counts_;
 };
 
 using UnknownOutcomes = testing::TestWithParam<std::string>;
 
-TEST_P(UnknownOutcomes, AreResolvedAfterTheResendBudgetIsUsedUp) {
+TEST_P(UnknownOutcomes, AreResolvedDuringTheRunAndAfterTheResendBudgetIsUsedUp) {
   // The resend budget applies above 256 unfinished requests.
   constexpr size_t kPaymentCount = 1000;
   const ClusterConfig config = make_test_config();
@@ -47,7 +50,8 @@ TEST_P(UnknownOutcomes, AreResolvedAfterTheResendBudgetIsUsedUp) {
   TrafficSource source(workload, accounts, {.site = kVirginia, .total_rate = 500, .seed = plan.seed});
   const FloorTable floors(config, kVirginia);
   Recorder recorder(plan, workload, accounts, kVirginia);
-  const client::FakeNode node{OverloadedNodeScript(workload)};
+  std::promise<void> first_resolution;
+  const client::FakeNode node{OverloadedNodeScript(workload, first_resolution)};
   PaymentClient payment_client(
       config, plan, workload, accounts, floors, recorder,
       {.endpoints = {node.get_address()}, .timeout = std::chrono::minutes(1), .resend_budget = 0});
@@ -62,6 +66,8 @@ TEST_P(UnknownOutcomes, AreResolvedAfterTheResendBudgetIsUsedUp) {
     submission_end.set_value();
   });
   submission_end.get_future().wait();
+  // A retention could forget the request ids before the run ends.
+  EXPECT_EQ(first_resolution.get_future().wait_for(std::chrono::minutes(2)), std::future_status::ready);
 
   const Ledger ledger = payment_client.finish_requests();
   EXPECT_THAT(ledger.errors.messages, testing::IsEmpty());

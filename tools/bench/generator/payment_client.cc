@@ -30,8 +30,7 @@ client::ClientOptions make_resolution_options(client::ClientOptions options) {
   options.resend_budget = SIZE_MAX;
   options.timeout = kResolutionTimeout;
   options.connections_per_node = 1;
-  options.max_pending_requests = kMaxPendingResolutions;
-  return options;
+  return remove_pending_limits(std::move(options));
 }
 
 bool is_confirmed(const client::Result& result) {
@@ -60,10 +59,20 @@ PaymentClient::PaymentClient(const ClusterConfig& config, const RunPlan& plan, c
       start_time_(plan.get_start_time()),
       start_unix_time_(std::chrono::milliseconds(plan.start_unix_ms)),
       encoder_(workload, accounts, run_id_),
-      resolution_options_(make_resolution_options(options)),
       ledger_(plan, workload, accounts),
       tokens_(config.cluster_id, workload.has_snapshot_reads() ? accounts.get_id_count() : 0),
-      client_(add_failure_callback(remove_pending_limits(std::move(options)))) {}
+      client_(add_failure_callback(remove_pending_limits(options))),
+      resolver_(make_resolution_options(std::move(options))) {}
+
+PaymentClient::~PaymentClient() {
+  // client_ outlives resolver_, so its callbacks must stop using that first.
+  const auto promise = std::make_shared<std::promise<void>>();
+  client_.schedule_task({}, [this, promise] {
+    is_closing_ = true;
+    promise->set_value();
+  });
+  promise->get_future().wait();
+}
 
 client::ClientOptions PaymentClient::add_failure_callback(client::ClientOptions options) {
   options.on_failed_send = [this](client::Cause cause) {
@@ -224,7 +233,10 @@ void PaymentClient::handle_final_result(Request& request, const client::Result& 
     if (payment.capture != nullptr && result.is_committed()) schedule_capture(payment.capture);
     if (payment.is_resent) resend_confirmed_payment(payment, result);
   } else if (observation.ending == Ending::kUnknown && !payment.legs.empty() && request.has_funds) {
-    unknown_requests_.push_back({request, result.id_partition, result.request_id});
+    pending_.add_request();
+    unknown_requests_.push_back(std::make_shared<const UnknownRequest>(
+        UnknownRequest{request, result.id_partition, result.request_id}));
+    start_resolutions();
   }
 }
 
@@ -272,37 +284,53 @@ void PaymentClient::record_resolved_outcome(const Request& request, const client
     // A rejected interactive attempt had lost a conflict.
     record_confirmed_result(request, result);
   }
-  pending_.remove_request();
 }
 
-void PaymentClient::resolve_outcome(const UnknownRequest& unknown, client::Client& resolver) {
-  client::RequestOptions options = make_request_options(unknown.request.payment);
-  options.request_id = unknown.request_id;
-  const auto record_outcome = [this, &unknown](const client::Result& result) {
-    record_resolved_outcome(unknown.request, result);
+void PaymentClient::start_resolutions() {
+  for (; !is_closing_ && !unknown_requests_.empty() && resolution_count_ < kMaxPendingResolutions;
+       ++resolution_count_) {
+    resolve_outcome(unknown_requests_.front());
+    unknown_requests_.pop_front();
+  }
+}
+
+void PaymentClient::resolve_outcome(const std::shared_ptr<const UnknownRequest>& unknown) {
+  client::RequestOptions options = make_request_options(unknown->request.payment);
+  options.request_id = unknown->request_id;
+  const auto pass_result = [this, unknown](const std::optional<client::Result>& result) {
+    client_.schedule_task({}, [this, unknown, result] { finish_resolution(unknown, result); });
   };
-  pending_.add_request();
-  if (unknown.request.payment.kind != PaymentKind::kInteractive) {
+  if (unknown->request.payment.kind != PaymentKind::kInteractive) {
     client::Transaction transaction;
-    encoder_.build_transaction(unknown.request.payment, transaction);
-    resolver.submit(transaction, {.on_final = record_outcome}, options);
+    encoder_.build_transaction(unknown->request.payment, transaction);
+    resolver_.submit(transaction, {.on_final = pass_result}, options);
     return;
   }
   // An interactive commit cannot be resent, and may still be in flight. So another transaction claims its
   // request id: either that commits and the original never will, or the original's outcome is stored.
-  const auto handle_claim = [this, &unknown, &resolver, record_outcome](const client::Result& result) {
-    if (result.is_committed()) return pending_.remove_request();
-    if (result.outcome != Outcome::kIdConflict) return record_outcome(result);
-    resolver.submit_look_up(unknown.id_partition, unknown.request_id, {.on_final = record_outcome});
+  const auto handle_claim = [this, unknown, pass_result](const client::Result& result) {
+    if (result.is_committed()) return pass_result(std::nullopt);
+    if (result.outcome != Outcome::kIdConflict) return pass_result(result);
+    resolver_.submit_look_up(unknown->id_partition, unknown->request_id, {.on_final = pass_result});
   };
-  resolver.submit(client::Transaction().remove(unknown.id_partition, "unused"), {.on_final = handle_claim},
-                  options);
+  resolver_.submit(client::Transaction().remove(unknown->id_partition, "unused"), {.on_final = handle_claim},
+                   options);
+}
+
+void PaymentClient::finish_resolution(std::shared_ptr<const UnknownRequest> unknown,
+                                      const std::optional<client::Result>& result) {
+  --resolution_count_;
+  if (result && result->outcome == Outcome::kUnknown && !has_run_ended_) {
+    unknown_requests_.push_back(std::move(unknown));
+  } else {
+    if (result) record_resolved_outcome(unknown->request, *result);
+    pending_.remove_request();
+  }
+  start_resolutions();
 }
 
 Ledger PaymentClient::finish_requests() {
-  pending_.wait_until_zero();
-  client::Client resolver(resolution_options_);
-  for (const UnknownRequest& unknown : unknown_requests_) resolve_outcome(unknown, resolver);
+  has_run_ended_ = true;
   pending_.wait_until_zero();
   return ledger_.take_ledger();
 }

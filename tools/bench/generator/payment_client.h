@@ -2,7 +2,8 @@
 #pragma once
 
 #include <array>
-#include <vector>
+#include <atomic>
+#include <deque>
 
 #include "bench/accounts/ledger.h"
 #include "bench/generator/floor_table.h"
@@ -31,6 +32,7 @@ class PaymentClient {
   PaymentClient(const ClusterConfig& config, const RunPlan& plan, const Workload& workload,
                 const AccountSpace& accounts, const FloorTable& floors, Recorder& recorder,
                 client::ClientOptions options);
+  ~PaymentClient();
 
   // Returns once the cluster has answered a read of `account`. Throws if it does not, or is not loaded.
   void check_connection(AccountId account);
@@ -41,7 +43,7 @@ class PaymentClient {
   void send_request(Request& request);
   // Returns what has ended since the last call.
   Progress take_progress();
-  // Waits for all requests, and resolves the unknown outcomes.
+  // Waits for all requests, and for the resolution of their unknown outcomes.
   Ledger finish_requests();
 
  private:
@@ -75,7 +77,12 @@ class PaymentClient {
   void record_confirmed_result(const Request& request, const client::Result& result);
   void record_snapshot_read(const Request& request, const client::Result& result);
   void resend_confirmed_payment(const Payment& payment, const client::Result& first_result);
-  void resolve_outcome(const UnknownRequest& unknown, client::Client& resolver);
+  // Unknown outcomes are resolved at once, because a retention may forget their ids before the run ends.
+  void start_resolutions();
+  void resolve_outcome(const std::shared_ptr<const UnknownRequest>& unknown);
+  // `result` is none if the request has had no effect, and can no longer have one.
+  void finish_resolution(std::shared_ptr<const UnknownRequest> unknown,
+                         const std::optional<client::Result>& result);
   void record_resolved_outcome(const Request& request, const client::Result& result);
   void report_error(const Payment& payment, std::string_view problem);
 
@@ -87,8 +94,9 @@ class PaymentClient {
   Time start_time_;
   Duration start_unix_time_;
   PaymentEncoder encoder_;
-  client::ClientOptions resolution_options_;
   PendingCounter pending_;
+  // From then on, a resolution that times out is an error.
+  std::atomic<bool> has_run_ended_ = false;
 
   // While requests are pending, only the client library's thread uses these and the recorder.
   rpc::SlotRing<Request> requests_;
@@ -100,10 +108,14 @@ class PaymentClient {
   LedgerBuilder ledger_;
   // It has no accounts unless the workload has snapshot reads.
   TokenTable tokens_;
-  std::vector<UnknownRequest> unknown_requests_;
+  // Those whose resolution has yet to start.
+  std::deque<std::shared_ptr<const UnknownRequest>> unknown_requests_;
+  size_t resolution_count_ = 0;
+  bool is_closing_ = false;
   client::Transaction transaction_;
-  // Last, because its destructor runs callbacks.
+  // Last, because their destructors run callbacks. Those of resolver_ pass their results to client_'s thread.
   client::Client client_;
+  client::Client resolver_;
 };
 
 }  // namespace tideline::bench
