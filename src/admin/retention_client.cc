@@ -52,6 +52,7 @@ void add_replica(const std::string& node_name, const v1::NodeRetention::Replica&
   cluster.settings.merge_settings(replica.settings);
   cluster.horizons.merge_horizons(replica.horizons);
   cluster.clock = std::max(cluster.clock, message.leader_clock());
+  cluster.trusted_clock = std::max(cluster.trusted_clock, message.trusted_clock());
   PurgeScope& purged = cluster.purged_scope;
   purged = {std::min(purged.write_clock, replica.purged_scope.write_clock),
             std::min(purged.result_clock, replica.purged_scope.result_clock)};
@@ -66,6 +67,21 @@ bool covers_settings(RetentionSettings logged, const RetentionSettings& settings
   const RetentionSettings previous = logged;
   logged.merge_settings(settings);
   return logged == previous;
+}
+
+// The log has the deadline of an erasure only from cluster version 6 on.
+bool may_postpone_erasure(const ClusterRetention& current, const RetentionPolicy& policy) {
+  const uint64_t erasure_clock = current.settings.erasure_clock;
+  const uint64_t previous_us = current.settings.policy.get_effective_result_duration();
+  const uint64_t duration_us = policy.get_effective_result_duration();
+  if (current.cluster_version >= kVersion6 || erasure_clock == 0 || previous_us == 0 ||
+      (duration_us != 0 && duration_us <= previous_us))
+    return false;
+  return std::ranges::any_of(current.shards, [&](const std::vector<ReplicaRetention>& replicas) {
+    return std::ranges::none_of(replicas, [&](const ReplicaRetention& replica) {
+      return replica.horizons.results.has_expired(erasure_clock);
+    });
+  });
 }
 
 }  // namespace
@@ -106,6 +122,7 @@ RetentionClient::RetentionClient(const std::vector<std::string>& endpoints,
 bool RetentionClient::adopt_topology(const Topology& topology) const {
   if (topology.version < min_topology_version_) return false;
   min_topology_version_ = topology.version + 1;
+  cluster_version_ = topology.cluster_version;
   for (const Topology::Node& node : topology.nodes) {
     if (node.is_active() && std::ranges::count(nodes_, node.name, &Node::name) == 0)
       nodes_.push_back({node.name, create_channel(node.client_address, credentials_), /*is_active=*/false});
@@ -165,6 +182,7 @@ std::optional<ClusterRetention> RetentionClient::query_nodes(std::string& cause)
       if (replica.has_leader_clock()) has_leader[replica.shard()] = true;
     }
   }
+  cluster.cluster_version = cluster_version_;
   for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
     if (cluster.shards[shard].size() < kReplicaCount)
       cluster.unverified_data = fmt::format("a replica of shard {} is missing", shard);
@@ -199,7 +217,7 @@ ClusterRetention RetentionClient::fetch_retention(Duration timeout) const {
   return poll_nodes(timeout, kUpdatePollInterval, [](const ClusterRetention&) { return ""; });
 }
 
-void RetentionClient::send_settings(const RetentionSettings& settings) const {
+bool RetentionClient::send_settings(const RetentionSettings& settings) const {
   v1::UpdateRetentionRequest request;
   request.set_cluster_id(cluster_id_);
   request.set_settings(encode(settings));
@@ -207,33 +225,56 @@ void RetentionClient::send_settings(const RetentionSettings& settings) const {
     v1::UpdateRetentionResponse response;
     if (node.is_active &&
         call_node(node.name, node.channel, &v1::Retention::Stub::UpdateRetention, request, response).ok())
-      return;
+      return true;
   }
+  return false;
+}
+
+void RetentionClient::check_update_access() const {
+  if (!send_settings({})) throw std::runtime_error("no node answers");
+}
+
+std::string RetentionClient::send_missing_settings(const ClusterRetention& cluster,
+                                                   const RetentionSettings& settings) const {
+  const auto has_logged = [&](const ReplicaRetention& replica) {
+    return covers_settings(replica.settings, settings);
+  };
+  for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (std::ranges::any_of(cluster.shards[shard], has_logged)) continue;
+    send_settings(settings);
+    return fmt::format("shard {} has not logged the request, which may still take effect", shard);
+  }
+  return "";
 }
 
 void RetentionClient::update_settings(const RetentionSettings& settings, Duration timeout) const {
-  poll_nodes(timeout, kUpdatePollInterval, [&](const ClusterRetention& cluster) -> std::string {
-    const auto has_logged = [&](const ReplicaRetention& replica) {
-      return covers_settings(replica.settings, settings);
-    };
-    for (size_t shard = 0; shard < cluster.shards.size(); ++shard) {
-      if (std::ranges::any_of(cluster.shards[shard], has_logged)) continue;
-      send_settings(settings);
-      return fmt::format("shard {} has not logged the request, which may still take effect", shard);
-    }
-    return "";
-  });
+  poll_nodes(timeout, kUpdatePollInterval,
+             [&](const ClusterRetention& cluster) { return send_missing_settings(cluster, settings); });
 }
 
-void RetentionClient::set_policy(const ClusterRetention& current, RetentionPolicy policy,
-                                 Duration timeout) const {
+void RetentionClient::set_policy(const ClusterRetention& current, RetentionPolicy policy, Duration timeout,
+                                 uint64_t confirmed_clock) const {
   check_policy_change(current, policy);
-  policy.version = current.settings.policy.version + 1;
-  policy.start_clock = read_wall_clock().count();
-  update_settings({.policy = policy}, timeout);
-  const ClusterRetention cluster = fetch_retention(timeout);
-  if (cluster.settings.policy != policy)
-    throw std::runtime_error("another command has replaced the policy at the same time");
+  const RetentionPolicy& previous = current.settings.policy;
+  policy.version = previous.version + 1;
+  // This machine's clock may have jumped together with those of the nodes.
+  policy.start_clock = std::max(current.trusted_clock, confirmed_clock);
+  // Leaders of release 0.3.0 have no trusted clock before their first policy.
+  if (policy.start_clock == 0 && previous.version == 0) policy.start_clock = read_wall_clock().count();
+  bool has_taken_effect = false;
+  const auto find_cause = [&](const ClusterRetention& cluster) {
+    const RetentionPolicy& latest = cluster.settings.policy;
+    has_taken_effect |= latest == policy;
+    if (latest.version == policy.version && latest != policy)
+      throw std::runtime_error(
+          "nothing was changed, because another command has just changed the retention; repeat this one");
+    if (latest.version > policy.version && !has_taken_effect)
+      throw std::runtime_error(
+          "other commands have changed the retention at the same time; `retention show` tells whether it has "
+          "this change");
+    return send_missing_settings(cluster, {.policy = policy});
+  };
+  const ClusterRetention cluster = poll_nodes(timeout, kUpdatePollInterval, find_cause);
   if (const std::string error = find_plain_item_error(cluster, policy); !error.empty())
     throw std::runtime_error("the policy is set, but " + error);
 }
@@ -277,6 +318,12 @@ void check_policy_change(const ClusterRetention& current, const RetentionPolicy&
   if (const std::string error = find_policy_error(policy); !error.empty()) throw std::runtime_error(error);
   if (const std::string error = find_plain_item_error(current, policy); !error.empty())
     throw std::runtime_error(error);
+  if (may_postpone_erasure(current, policy)) {
+    throw std::runtime_error(
+        "a longer retention of results would postpone the pending erasure. Wait until its results have "
+        "expired, or "
+        "run finalize-upgrade, after which an erasure keeps its own deadline");
+  }
   Horizons horizons = current.horizons;
   for (const HistoryPolicy& history : policy.history) horizons.get_history_horizon(history.prefix);
   if (horizons.history.size() > kMaxHistoryPrefixCount) {

@@ -8,6 +8,7 @@
 #include "cli/shell_quoting.h"
 #include "cli/standard_streams.h"
 #include "model/limits.h"
+#include "model/stamped_item.h"
 
 namespace tideline {
 namespace {
@@ -24,6 +25,7 @@ struct DeletionFlags {
   std::string end_item;
   std::string prefix;
   bool waits_for_purge = false;
+  bool is_confirmed = false;
 };
 
 Duration get_timeout(const DataArguments& arguments) {
@@ -34,6 +36,20 @@ class RangeDeleter {
  public:
   explicit RangeDeleter(const DataArguments& arguments)
       : client_(make_client(arguments)), partition_(arguments.partition), timeout_(get_timeout(arguments)) {}
+
+  // Fails if the partition has no rows, or has a balance. Later deletions fail at a balance too.
+  void guard_erasure() {
+    keeps_balances_ = true;
+    std::vector<client::Row> rows = scan_page("", "");
+    if (rows.empty()) {
+      throw std::runtime_error(
+          fmt::format("nothing was erased, because the partition {} has no rows. If its name is right, and "
+                      "its rows were deleted "
+                      "earlier, add --confirm",
+                      quote_argument(partition_)));
+    }
+    while (!rows.empty()) rows = scan_page(rows.back().item + '\0', "");
+  }
 
   // Deletes the items in [start, end), where an empty `end` means no bound. Each page is one transaction,
   // which commits only if its part of the range is unchanged. Returns true if the whole range was one page.
@@ -73,9 +89,22 @@ class RangeDeleter {
           client_.execute(client::Transaction().scan(partition_, {start, end, page_row_count_}));
       if (result.reject_reason != client::RejectReason::kResultTooLarge || page_row_count_ == 1) {
         require_commit(result);
+        if (keeps_balances_) refuse_balances(result.reads.at(0).rows);
         return std::move(result.reads.at(0).rows);
       }
       page_row_count_ = (page_row_count_ + 3) / 4;
+    }
+  }
+
+  // The amounts of stamped history are no balances.
+  void refuse_balances(const std::vector<client::Row>& rows) const {
+    for (const client::Row& row : rows) {
+      if (row.value.integer == 0 || has_stamp_suffix(row.item)) continue;
+      throw std::runtime_error(
+          fmt::format("the item {} has the integer {}, which may be money; {} rows were deleted. Transfer it "
+                      "first, or add "
+                      "--confirm to delete it",
+                      quote_argument(row.item), row.value.integer, deleted_count_));
     }
   }
 
@@ -108,6 +137,7 @@ class RangeDeleter {
   const Duration timeout_;
   uint32_t page_row_count_ = kMaxScanLimit;
   uint64_t deleted_count_ = 0;
+  bool keeps_balances_ = false;
 };
 
 void run_delete_range(const DataArguments& arguments, const DeletionFlags& flags) {
@@ -128,6 +158,7 @@ void run_erase(const DataArguments& arguments, const DeletionFlags& flags) {
   const Duration timeout = get_timeout(arguments);
   const Duration result_duration(
       retention.fetch_retention(timeout).settings.policy.get_effective_result_duration());
+  retention.check_update_access();
   if (result_duration == Duration::zero()) {
     throw std::runtime_error(
         "nothing was erased, because the stored results of requests are kept forever, and may have the "
@@ -135,6 +166,7 @@ void run_erase(const DataArguments& arguments, const DeletionFlags& flags) {
         "values. First limit them, as with: tideline retention set --results 24h --confirm");
   }
   RangeDeleter deleter(arguments);
+  if (!flags.is_confirmed) deleter.guard_erasure();
   for (int pass_count = 1; !deleter.delete_range("", ""); ++pass_count) {
     if (pass_count == kMaxErasurePassCount)
       deleter.exit_early(ExitStatus::kAborted, "other clients keep writing the partition");
@@ -142,7 +174,9 @@ void run_erase(const DataArguments& arguments, const DeletionFlags& flags) {
   fmt::print("deleted {} rows\n", deleter.get_deleted_count());
   flush_standard_output();
   const uint64_t clock = retention.fetch_retention(timeout).clock;
-  retention.update_settings({.erasure_clock = clock}, timeout);
+  // The policy tells the deadline, even if another command has changed the retention meanwhile.
+  const RetentionPolicy policy{.result_duration_us = static_cast<uint64_t>(result_duration.count())};
+  retention.update_settings({.policy = policy, .erasure_clock = clock}, timeout);
   fmt::print("erasure {} is recorded; stored results may have its values until {}, and a purge follows\n",
              archive::format_clock(clock), archive::format_clock(clock + result_duration.count()));
   if (!flags.waits_for_purge) return;
@@ -169,13 +203,16 @@ void add_deletion_commands(CLI::App& app) {
   range.add_option("--prefix", flags->prefix, "Delete the items that start with this instead")
       ->excludes(start);
 
-  builder
-      .add_command("erase",
-                   "Delete a partition, and have its values removed from stored results and all files",
-                   [flags](const DataArguments& parsed) { run_erase(parsed, *flags); })
-      .add_positional("PARTITION", arguments.partition, "Partition to erase, such as a customer's account")
-      .get_command()
-      .add_flag("--wait", flags->waits_for_purge, "Return only when no node has the values");
+  CLI::App& erase =
+      builder
+          .add_command("erase",
+                       "Delete a partition, and have its values removed from stored results and all files",
+                       [flags](const DataArguments& parsed) { run_erase(parsed, *flags); })
+          .add_positional("PARTITION", arguments.partition,
+                          "Partition to erase, such as a customer's account")
+          .get_command();
+  erase.add_flag("--wait", flags->waits_for_purge, "Return only when no node has the values");
+  erase.add_flag("--confirm", flags->is_confirmed, "Also erase a partition that has a balance, or no rows");
 }
 
 }  // namespace tideline

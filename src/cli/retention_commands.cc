@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "archive/clock_text.h"
+#include "base/clock.h"
 #include "cli/admin_clients.h"
 #include "cli/commands.h"
 #include "cli/shell_quoting.h"
@@ -16,6 +17,8 @@ namespace {
 using archive::format_clock;
 
 constexpr std::string_view kForever = "forever";
+// Restarts of leaders cause shorter delays of the expiry, which pass by themselves.
+constexpr std::chrono::minutes kMinReportedDelay(1);
 
 struct RetentionFlags {
   ConnectionFlags connection;
@@ -23,6 +26,7 @@ struct RetentionFlags {
   std::optional<uint64_t> request_id_duration_us;
   std::optional<uint64_t> result_duration_us;
   std::vector<HistoryPolicy> history;
+  std::string current_time;
   bool includes_plain_items = false;
   bool is_confirmed = false;
   bool prints_json = false;
@@ -35,8 +39,8 @@ uint64_t parse_retention(const std::string& option_name, const std::string& text
   if (text == kForever) return 0;
   const std::optional<Duration> duration = parse_duration(text);
   if (!duration || *duration < std::chrono::seconds(1) || *duration > kMaxFlagDuration)
-    throw CLI::ValidationError(option_name,
-                               "expected forever, or from 1s to 100 years, such as 30d; found " + text);
+    throw CLI::ValidationError(option_name, "expected forever, or from 1s to 100 years, such as 30d; found " +
+                                                text + explain_duration_error(text));
   return duration->count();
 }
 
@@ -85,6 +89,15 @@ void print_text(const ClusterRetention& cluster) {
   for (const RetentionLine& line : list_lines(cluster.settings.policy, cluster.horizons)) {
     fmt::print("{}: {}{}\n", line.format_label(), format_retention(line.duration_us),
                line.horizon_clock == 0 ? "" : ", expired before " + format_clock(line.horizon_clock));
+  }
+  const auto delay =
+      std::chrono::floor<std::chrono::minutes>(read_wall_clock() - Duration(cluster.trusted_clock));
+  if (cluster.trusted_clock != 0 && delay >= kMinReportedDelay) {
+    fmt::print(
+        "expiry is {} behind this machine's clock. If an outage is the cause, and no wrong clock, skip the "
+        "delay with "
+        "retention set --current-time\n",
+        format_duration(delay));
   }
   const auto print_request = [](std::string_view name, uint64_t requested_clock, uint64_t purged_clock) {
     if (requested_clock == 0) return;
@@ -144,18 +157,24 @@ RetentionPolicy apply_flags(const RetentionFlags& flags, RetentionPolicy policy)
 }
 
 void run_set(const RetentionFlags& flags) {
-  if (!flags.request_id_duration_us && !flags.result_duration_us && flags.history.empty())
-    throw std::runtime_error("pass at least one of --request-ids, --results and --history");
+  if (!flags.request_id_duration_us && !flags.result_duration_us && flags.history.empty() &&
+      flags.current_time.empty())
+    throw std::runtime_error("pass at least one of --request-ids, --results, --history and --current-time");
+  const uint64_t confirmed_clock =
+      flags.current_time.empty() ? 0 : archive::parse_instant(flags.current_time, "");
   const RetentionClient client = make_retention_client(flags.connection);
   const ClusterRetention current = client.fetch_retention(flags.timeout);
   const RetentionPolicy policy = apply_flags(flags, current.settings.policy);
   if (flags.is_confirmed) {
-    client.set_policy(current, policy, flags.timeout);
+    client.set_policy(current, policy, flags.timeout, confirmed_clock);
     return print_text(client.fetch_retention(flags.timeout));
   }
   check_policy_change(current, policy);
+  const uint64_t clock = current.trusted_clock == 0
+                             ? current.clock
+                             : std::min(current.clock, std::max(current.trusted_clock, confirmed_clock));
   for (const RetentionLine& line : list_lines(policy, current.horizons)) {
-    const uint64_t horizon_clock = current.clock - std::min(current.clock, line.duration_us);
+    const uint64_t horizon_clock = clock - std::min(clock, line.duration_us);
     fmt::print("{}: {}{}\n", line.format_label(), format_retention(line.duration_us),
                line.duration_us == 0 ? "" : ", would expire before " + format_clock(horizon_clock));
   }
@@ -210,6 +229,10 @@ void add_retention_commands(CLI::App& app) {
   set.add_flag("--include-plain-items", flags->includes_plain_items,
                "With --history: existing items that end like a stamp expire, whichever operation wrote them")
       ->needs("--history");
+  set.add_option("--current-time", flags->current_time,
+                 "The time of day in RFC 3339, from a clock that you have checked. After an outage, expiry "
+                 "skips ahead to it")
+      ->type_name("TIME");
   set.add_flag("--confirm", flags->is_confirmed, "Set it; without this flag, only print what would expire");
   set.callback([=] { run_set(*flags); });
 

@@ -1,6 +1,7 @@
 #include "model/history_scope.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/retention_settings.h"
 #include "model/stamped_item.h"
@@ -59,6 +60,10 @@ void HistoryScope::add_plain_prefix(std::string_view prefix) {
   insert_prefix(prefix, plain_prefixes);
   if (plain_prefixes.size() > kMaxPlainPrefixCount)
     insert_prefix(find_longest_shared_prefix(plain_prefixes), plain_prefixes);
+}
+
+void HistoryScope::truncate_plain_prefixes() {
+  for (const std::string& prefix : std::exchange(plain_prefixes, {})) add_plain_prefix(prefix.substr(0, 1));
 }
 
 }  // namespace tideline

@@ -7,9 +7,7 @@
 namespace tideline {
 namespace {
 
-constexpr uint64_t kMinDurationUs = 1'000'000;
-
-bool is_too_short(uint64_t duration_us) { return duration_us != 0 && duration_us < kMinDurationUs; }
+bool is_too_short(uint64_t duration_us) { return duration_us != 0 && duration_us < kMinRetentionUs; }
 
 }  // namespace
 
@@ -45,7 +43,7 @@ std::string find_policy_error(const RetentionPolicy& policy) {
     if (prefix.size() > kMaxItemBytes - kStampSuffixBytes)
       return fmt::format("a history prefix has {} bytes; the limit is {}", prefix.size(),
                          kMaxItemBytes - kStampSuffixBytes);
-    if (duration_us < kMinDurationUs)
+    if (duration_us < kMinRetentionUs)
       return fmt::format("the retention of the history {:?} must be at least 1s", prefix);
     if (std::string error = find_nesting_error(policy, {prefix, duration_us}); !error.empty()) return error;
   }

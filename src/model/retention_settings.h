@@ -11,6 +11,8 @@
 
 namespace tideline {
 
+constexpr uint64_t kMinRetentionUs = 1'000'000;
+
 struct HistoryPolicy {
   std::string prefix;
   uint64_t duration_us = 0;
@@ -23,9 +25,11 @@ struct HistoryPolicy {
 
 // A duration of 0 means forever.
 struct RetentionPolicy {
-  // The policy with the higher version wins. It is 0 until an operator sets one.
+  // The leader of kPolicyShard accepts one policy for each version, and elsewhere the higher version wins. It
+  // is 0 until an operator sets one.
   uint64_t version = 0;
-  // The time of day that the operator has confirmed.
+  // A time of day that has certainly passed: one that the shards trust already, or that the operator has
+  // typed.
   uint64_t start_clock = 0;
   uint64_t request_id_duration_us = 0;
   uint64_t result_duration_us = 0;
@@ -39,6 +43,9 @@ struct RetentionPolicy {
   auto operator<=>(const RetentionPolicy&) const = default;
   TIDELINE_FIELDS(version, start_clock, request_id_duration_us, result_duration_us, history)
 };
+
+// The shard that orders the changes of the policy.
+constexpr uint16_t kPolicyShard = 0;
 
 // Every checkpoint has all history prefixes that a policy has ever had.
 constexpr size_t kMaxHistoryPrefixCount = 64;
@@ -57,6 +64,16 @@ constexpr Duration kUntimedWriteWindow = std::chrono::minutes(1);
 std::string find_untimed_write_error(const RetentionPolicy& policy,
                                      std::optional<Duration> untimed_write_age);
 
+// The deadline of erasures: under any later policy, the stored results up to `erasure_clock` expire after the
+// retention that was in effect when they were requested.
+struct ErasureLimit {
+  uint64_t erasure_clock = 0;
+  uint64_t result_duration_us = 0;
+
+  bool operator==(const ErasureLimit&) const = default;
+  TIDELINE_FIELDS(erasure_clock, result_duration_us)
+};
+
 struct RetentionSettings {
   RetentionPolicy policy;
   // The clock of the last request for a purge of what was deleted until then.
@@ -65,7 +82,7 @@ struct RetentionSettings {
   uint64_t erasure_clock = 0;
 
   void merge_settings(const RetentionSettings& other) {
-    if (policy < other.policy) policy = other.policy;
+    if (other.policy.version != 0 && policy < other.policy) policy = other.policy;
     purge_clock = std::max(purge_clock, other.purge_clock);
     erasure_clock = std::max(erasure_clock, other.erasure_clock);
   }

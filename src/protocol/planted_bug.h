@@ -36,6 +36,7 @@ namespace tideline {
   X(ignore_read_partitions)     /* A request id is not checked in partitions that are only read. */          \
   X(ignore_request_time) /* A send executes although its request id may have expired. */ \
   X(forget_future_time) /* A row expires by its stamp although its request time is later. */ \
+  X(erasure_follows_policy)     /* A longer retention of results postpones a pending erasure. */             \
   X(reject_before_id_check)     /* An origin rejects without asking other shards for the request id. */      \
   X(retry_with_other_results)   /* An origin's retry commits with other than its provisional results. */     \
   X(abort_on_lost_vote)         /* A gateway aborts a send for a dependency that its retry does not have. */ \

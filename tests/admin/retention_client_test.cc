@@ -57,6 +57,18 @@ class FakeRetentionNode final : public v1::Retention::Service, public v1::Topolo
                           : grpc::Status::OK;
   }
 
+  grpc::Status UpdateRetention(grpc::ServerContext* /*context*/, const v1::UpdateRetentionRequest* request,
+                               v1::UpdateRetentionResponse* /*response*/) override {
+    const std::lock_guard lock(mutex_);
+    EXPECT_TRUE(decode(request->settings(), last_update_));
+    return grpc::Status::OK;
+  }
+
+  RetentionSettings get_last_update() {
+    const std::lock_guard lock(mutex_);
+    return last_update_;
+  }
+
   grpc::Status GetTopology(grpc::ServerContext* /*context*/, const v1::GetTopologyRequest* /*request*/,
                            v1::TopologyResponse* response) override {
     const std::lock_guard lock(mutex_);
@@ -68,6 +80,7 @@ class FakeRetentionNode final : public v1::Retention::Service, public v1::Topolo
   std::mutex mutex_;
   NodeState state_;
   Topology topology_;
+  RetentionSettings last_update_;
   int port_ = 0;
   std::unique_ptr<grpc::Server> server_;
 };
@@ -153,6 +166,27 @@ TEST_F(PurgeCompletion, WaitsForTheLogOfANodeWhoseLastCopyHasMovedAway) {
 TEST_F(PurgeCompletion, WaitsForAMissingReplica) {
   nodes_[2].retention.clear_replicas();
   expect_incomplete("a replica of shard 0 is missing");
+}
+
+TEST_F(PurgeCompletion, NewPolicyStartsAtTheClockThatTheShardsTrust) {
+  nodes_[0].retention.mutable_replicas(0)->set_trusted_clock(25);
+  publish_states();
+  const ClusterRetention current = client_->fetch_retention(kTimeout);
+  // No shard logs it.
+  EXPECT_THROW(client_->set_policy(current, {}, Duration(0)), std::runtime_error);
+  EXPECT_EQ(servers_[0].get_last_update().policy, (RetentionPolicy{.version = 1, .start_clock = 25}));
+}
+
+TEST(PolicyChange, CannotPostponeAnErasureWhoseDeadlineTheLogLacks) {
+  ClusterRetention cluster{
+      .settings = {.policy = {.version = 1, .result_duration_us = 9'000'000}, .erasure_clock = 5},
+      .cluster_version = kVersion5,
+      .shards = {{ReplicaRetention()}}};
+  EXPECT_THAT([&] { check_policy_change(cluster, {}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("pending erasure")));
+  EXPECT_NO_THROW(check_policy_change(cluster, {.result_duration_us = 8'000'000}));
+  cluster.shards[0][0].horizons.results.clock = 6;
+  EXPECT_NO_THROW(check_policy_change(cluster, {}));
 }
 
 }  // namespace

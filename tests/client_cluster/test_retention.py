@@ -2,11 +2,13 @@
 
 import json
 import os
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from local_cluster import run_cluster
+from local_cluster import BUILD_DIRECTORY, run_cluster
 
 from tideline import Client, ClientOptions, Expired, Invalid, RejectReason, Transaction, Unknown
 
@@ -61,6 +63,8 @@ def test_later_outer_prefix_cannot_shorten_a_stored_retention(new_cluster):
     [
         (["retention", "set", "--history", "log/=400d"], "add --confirm"),
         (["retention", "set", "--results", "30", "--confirm"], "expected forever, or from 1s"),
+        (["retention", "set", "--history", "log/=12M", "--confirm"], "M could mean minutes or months"),
+        (["retention", "set", "--current-time", "today", "--confirm"], "a time with its zone"),
         (["retention", "set", "--history", "=1d", "--confirm"], "expected PREFIX=DURATION"),
         (["retention", "set", "--history", "a=1d", "--history", "ab=2d", "--confirm"], "cannot outlast"),
         (["retention", "set", "--confirm"], "pass at least one of"),
@@ -148,6 +152,57 @@ def test_plain_item_that_ends_like_a_stamp_survives_retention_export_and_import(
 
     cluster.run_command("retention", "set", "--history", "due/=1s", "--include-plain-items", "--confirm")
     wait_until(lambda: list_items(client, "ann") == [])
+
+
+def test_erase_refuses_a_misspelt_name_and_a_balance_unless_it_is_confirmed(new_cluster):
+    cluster, client = new_cluster
+    cluster.run_command("retention", "set", "--results", "1h", "--confirm")
+    # The balance is beyond the first page.
+    for start in (0, 6000):
+        transaction = Transaction()
+        for index in range(start, start + 6000):
+            transaction.put("ann", f"address/{index}", "x")
+        client.execute(transaction).require_commit()
+    client.execute(Transaction().add("ann", "balance", 5).put_stamped("ann", "history/", 5)).require_commit()
+    assert "has no rows" in cluster.run_command("erase", "an", expected_status=1)
+    assert "may be money; 0 rows were deleted" in cluster.run_command("erase", "ann", expected_status=1)
+    assert "last erasure" not in cluster.run_command("retention", "show")
+
+    client.execute(Transaction().add("ann", "balance", -5).add("bob", "balance", 5)).require_commit()
+    assert cluster.run_command("erase", "ann").startswith("deleted 12002 rows\n")
+    assert cluster.run_command("erase", "bob", "--confirm").startswith("deleted 1 rows\n")
+    assert "is recorded" in cluster.run_command("erase", "bob", "--confirm")
+
+
+def test_erase_without_the_grant_for_all_partitions_deletes_nothing(tmp_path):
+    with run_cluster(tmp_path, "--tls", *OPTIONS) as cluster:
+        cluster.run_command("retention", "set", "--results", "1h", "--confirm")
+        cluster.run_command("put", "tokyo/ann", "name", "Ann")
+        cluster.run_command("cluster", "down")
+        with open(cluster.directory / "cluster.toml", "a") as config_file:
+            for name in ("admin", "client"):
+                config_file.write(f'[[clients]]\nname = "{name}"\nread = ["tokyo/"]\nwrite = ["tokyo/"]\n')
+        cluster.run_command("cluster", "up")
+        assert "no grant to write all" in cluster.run_command("erase", "tokyo/ann", expected_status=1)
+        assert "Ann" in cluster.run_command("get", "tokyo/ann", "name")
+
+
+def test_overlapping_commands_change_the_retention_or_fail(new_cluster):
+    cluster, _ = new_cluster
+
+    def set_history(prefix):
+        command = [BUILD_DIRECTORY / "tideline", "retention", "set", "--history", f"{prefix}=1d", "--confirm"]
+        return subprocess.run([*command, "--dir", cluster.directory], capture_output=True, text=True)
+
+    prefixes = [f"log-{index}/" for index in range(24)]
+    with ThreadPoolExecutor(6) as executor:
+        processes = list(executor.map(set_history, prefixes))
+    retentions = json.loads(cluster.run_command("retention", "show", "--json"))["retentions"]
+    set_prefixes = {entry["prefix"] for entry in retentions if entry["duration_us"] != 0}
+    assert set_prefixes
+    for prefix, process in zip(prefixes, processes):
+        assert process.returncode != 0 or prefix in set_prefixes
+        assert "nothing was changed" not in process.stderr or prefix not in set_prefixes
 
 
 def test_erased_values_leave_results_and_files_and_a_resend_pays_nothing(new_cluster):

@@ -14,9 +14,34 @@ class Retention : public RequestIdScenario {
   }
   void set_policy(RetentionPolicy policy) {
     policy.version = ++policy_version_;
-    policy.start_clock = get_wall_clock();
     cluster_->request_retention(kVirginia, {policy});
     run_for(1s);
+  }
+  // Returns the applied record and clock of the leader of `shard`.
+  std::pair<RetentionRecord, uint64_t> read_retention(ShardId shard) {
+    std::optional<std::pair<RetentionRecord, uint64_t>> result;
+    get_node(cluster_->find_leader(shard)).get_process()->post_input(shard, [&](Worker& worker) {
+      const LogState& state = worker.find_replica(shard)->get_applied_state();
+      result.emplace(state.get_retention(), state.get_clock());
+    });
+    wait_until([&] { return result.has_value(); });
+    return result.value_or(std::pair<RetentionRecord, uint64_t>());
+  }
+  // Returns its clock.
+  uint64_t request_erasure() {
+    run_for(1s);
+    const uint64_t clock = read_retention(kVirginia).second;
+    cluster_->request_retention(kVirginia, {.erasure_clock = clock});
+    run_for(1s);
+    return clock;
+  }
+  void expect_purged(uint64_t erasure_clock) {
+    for (ShardId shard = 0; shard < kSiteCount; ++shard)
+      EXPECT_GE(read_retention(shard).first.horizons.purge.get_erasure_clock(), erasure_clock) << shard;
+  }
+  // It stores the value 100 in Virginia.
+  Transaction make_reading_payment() const {
+    return {.request_id = "payment", .operations = {make_add(virginia_wallet_, 1), make_get(oregon_wallet_)}};
   }
   Transaction make_payment(uint64_t request_time) const {
     return {.request_id = "payment",
@@ -194,7 +219,7 @@ TEST_F(Retention, PlainWriteThatRacesWithThePolicyIsRejectedOrKept) {
     policy.version = ++policy_version_;
     policy.start_clock = get_wall_clock();
     cluster_->request_retention(kVirginia, {policy});
-    run_for(round * 5ms);
+    run_for(round * 20ms);
     const std::string answer = write_item(make_put(tokyo_wallet_.with_item(make_timed_item(prefix)), 1));
     ASSERT_THAT(answer, testing::AnyOf("committed", "rejected reserved_item at 0"));
     committed_count += answer == "committed";
@@ -234,6 +259,81 @@ TEST_F(Retention, JumpOfAllClocksExpiresNothingAtOnce) {
                                   .operations = {make_add(virginia_wallet_, 1)},
                                   .request_time = get_wall_clock()}),
             "committed");
+}
+
+TEST_F(Retention, FirstPolicyAfterARestartIntoAClockJumpExpiresNothingAtOnce) {
+  const Transaction payment = make_payment(get_wall_clock());
+  ASSERT_EQ(send_once(kVirginia, payment), "committed");
+  run_for(2s);
+  set_wall_clock_offsets(24h);
+  restart_all_nodes();
+  heal_and_settle();
+  set_policy({.request_id_duration_us = 10 * kRetentionUs});
+  EXPECT_EQ(send_once(kVirginia, payment), "committed (duplicate)");
+  EXPECT_GT(read_retention(kVirginia).first.horizons.request_ids.clock, get_wall_clock(-12 * kRetention));
+}
+
+TEST_F(Retention, OnlyOneOfTwoConcurrentPoliciesTakesEffect) {
+  const RetentionPolicy first{.version = 1, .result_duration_us = kRetentionUs};
+  cluster_->request_retention(kVirginia, {first});
+  run_for(1s);
+  cluster_->request_retention(kTokyo, {{.version = 1, .result_duration_us = 2 * kRetentionUs}});
+  cluster_->request_retention(kTokyo, {{.version = UINT64_MAX}});
+  run_for(3s);
+  for (ShardId shard = 0; shard < kSiteCount; ++shard)
+    EXPECT_EQ(read_retention(shard).first.settings.policy, first) << shard;
+}
+
+TEST_F(Retention, ErasureKeepsItsDeadlineUnderALongerRetentionAndARestart) {
+  set_policy({.result_duration_us = kRetentionUs});
+  ASSERT_THAT(send_once(kVirginia, make_reading_payment()), HasSubstr("100"));
+  const uint64_t erasure_clock = request_erasure();
+  set_policy({.result_duration_us = 1000 * kRetentionUs});
+  Transaction later_payment = make_reading_payment();
+  later_payment.request_id = "later";
+  ASSERT_THAT(send_once(kVirginia, later_payment), HasSubstr("100"));
+  restart_all_nodes();
+  heal_and_settle();
+  run_for(2 * kRetention);
+  EXPECT_EQ(look_up_id(virginia_wallet_), "committed without results (duplicate)");
+  EXPECT_THAT(send_once(kVirginia, later_payment), HasSubstr("100"));
+  expect_purged(erasure_clock);
+}
+
+TEST_F(Retention, ResendThatWaitedDuringAPauseGetsNoErasedValue) {
+  set_policy({.result_duration_us = kRetentionUs});
+  const Transaction payment{.request_id = "payment",
+                            .operations = {make_add(virginia_wallet_, 1), make_get(virginia_wallet_)}};
+  ASSERT_THAT(send_once(kVirginia, payment), HasSubstr("101"));
+  request_erasure();
+  for (SimulatedNode& node : cluster_->get_nodes()) node.set_paused(true);
+  run_for(2 * kRetention);
+  const SendHandle resend = cluster_->submit_transaction(kVirginia, payment);
+  for (SimulatedNode& node : cluster_->get_nodes()) node.set_paused(false);
+  EXPECT_EQ(await_answer(resend), "committed without results (duplicate)");
+}
+
+TEST_F(Retention, DataExpiresAndErasuresCompleteAfterACorrectedClockJump) {
+  set_policy({.result_duration_us = kRetentionUs, .history = {{"history/", kRetentionUs}}});
+  set_wall_clock_offsets(24h);
+  run_for(1s);
+  set_wall_clock_offsets(0s);
+  run_for(2 * kRetention);
+  const Key history = tokyo_wallet_.with_item("history/");
+  ASSERT_EQ(execute_request(kTokyo, {make_stamped_put(history, 1)}), "committed");
+  ASSERT_THAT(send_once(kVirginia, make_reading_payment()), HasSubstr("100"));
+  const uint64_t erasure_clock = request_erasure();
+  ASSERT_GT(erasure_clock, get_wall_clock(23h));
+  run_for(kRetention / 2);
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 1);
+  EXPECT_THAT(look_up_id(virginia_wallet_), HasSubstr("100"));
+  restart_all_nodes();
+  heal_and_settle();
+  run_for(kRetention * 3 / 4);
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 0);
+  EXPECT_EQ(look_up_id(virginia_wallet_), "committed without results (duplicate)");
+  run_for(kRetention);
+  expect_purged(erasure_clock);
 }
 
 TEST_F(Retention, ShardThatHadNoLeaderCatchesUpAtOnce) {

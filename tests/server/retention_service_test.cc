@@ -47,5 +47,24 @@ TEST(RetentionServiceTest, EveryNodeRefusesARetentionOfIdsAfterAnUntimedWriteAnd
   }
 }
 
+TEST(RetentionServiceTest, RefusesClocksFromTheFuture) {
+  TestCluster cluster;
+  cluster.start_all_nodes();
+  const auto stub = v1::Retention::NewStub(cluster.connect_to_node(0));
+  for (const RetentionSettings& settings :
+       {RetentionSettings{.purge_clock = UINT64_MAX}, RetentionSettings{.erasure_clock = UINT64_MAX}}) {
+    v1::UpdateRetentionRequest request;
+    request.set_cluster_id(cluster.get_config().cluster_id);
+    request.set_settings(encode(settings));
+    grpc::Status status;
+    ASSERT_TRUE(wait_until([&] {
+      v1::UpdateRetentionResponse response;
+      status = stub->UpdateRetention(make_context().get(), request, &response);
+      return status.error_code() != grpc::UNAVAILABLE;
+    }));
+    EXPECT_THAT(status.error_message(), testing::HasSubstr("_clock is 18446744073709551615"));
+  }
+}
+
 }  // namespace
 }  // namespace tideline

@@ -1,6 +1,7 @@
 #include "chaos/retention_load.h"
 
 #include "admin/retention_client.h"
+#include "base/clock.h"
 #include "chaos/checked_load.h"
 #include "chaos/client_conversion.h"
 
@@ -24,8 +25,7 @@ RetentionLoad::RetentionLoad(const ClusterConfig& config, uint64_t seed, Duratio
 void RetentionLoad::send_requests(const std::stop_token& stop) {
   for (size_t count = 0; !stop.stop_requested(); ++count, std::this_thread::sleep_for(kSendInterval)) {
     std::unique_lock lock(mutex_);
-    const auto [index, transaction] = workload_.make_send(
-        std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1));
+    const auto [index, transaction] = workload_.make_send(read_wall_clock().count());
     lock.unlock();
     client::RequestOptions options{.request_id = transaction.request_id, .allow_resend = false};
     if (transaction.read_options.is_snapshot()) options.read_mode = client::ReadMode::kLocal;
@@ -42,7 +42,7 @@ void RetentionLoad::record_result(size_t send_index, const client::Result& resul
   std::string result_bytes;
   const Answer answer = convert_result(result, result_bytes);
   const std::lock_guard lock(mutex_);
-  workload_.record_answer(send_index, answer);
+  workload_.record_answer(send_index, answer, read_wall_clock().count());
 }
 
 uint64_t RetentionLoad::finish_and_check() {

@@ -95,8 +95,8 @@ RetentionWorkload::Send RetentionWorkload::make_send(uint64_t wall_clock) {
   const size_t age = choice < 3 ? 0 : random_.draw_index(std::min(payments_.size(), kResentPaymentCount));
   const size_t index = payments_.size() - 1 - age;
   if (choice < 8) {
-    ++payments_[index].effective_send_count;
-    return record_send({kPayment, index}, make_payment(index));
+    payments_[index].effective_send_times.insert(wall_clock);
+    return record_send({kPayment, index, wall_clock}, make_payment(index));
   }
   const size_t partition = payments_[index].payer;
   const bool is_local = choice == 9;
@@ -114,20 +114,29 @@ std::optional<RetentionWorkload::Send> RetentionWorkload::make_final_read() {
   return record_send({SentRequest::Kind::kFinalRead, checked_group_count_}, std::move(read));
 }
 
-void RetentionWorkload::record_answer(size_t send_index, const Answer& answer) {
-  const auto [kind, subject] = sends_[send_index];
-  if (kind == SentRequest::Kind::kPayment) return check_payment(payments_[subject], answer);
+void RetentionWorkload::record_answer(size_t send_index, const Answer& answer, uint64_t wall_clock) {
+  answer_time_ = wall_clock;
+  const auto [kind, subject, send_time] = sends_[send_index];
+  if (kind == SentRequest::Kind::kPayment) return check_payment(sends_[send_index], answer);
   const Outcome outcome = answer.verdict.outcome;
   if (outcome != Outcome::kCommitted && outcome != Outcome::kSnapshot) return;
   if (kind != SentRequest::Kind::kFinalRead) return check_history(send_index, answer);
   if (subject == checked_group_count_) check_group(checked_group_count_++, answer);
 }
 
-void RetentionWorkload::check_payment(Payment& payment, const Answer& answer) {
+bool RetentionWorkload::may_have_expired(const Payment& payment, uint64_t stamp_clock, uint64_t duration_us,
+                                         const Answer& answer) const {
+  const std::multiset<uint64_t>& send_times = payment.effective_send_times;
+  return is_older(stamp_clock, duration_us, answer) ||
+         (!send_times.empty() && *send_times.begin() + duration_us < answer_time_);
+}
+
+void RetentionWorkload::check_payment(const SentRequest& send, const Answer& answer) {
+  Payment& payment = payments_[send.subject];
   const Verdict& verdict = answer.verdict;
   if (verdict.outcome == Outcome::kUnknown) return;
   if (verdict.outcome == Outcome::kAborted || verdict.outcome == Outcome::kExpired)
-    --payment.effective_send_count;
+    payment.effective_send_times.extract(send.wall_clock);
   if (verdict.outcome == Outcome::kAborted) return;
   if (verdict.outcome == Outcome::kExpired) {
     ++expired_count_;
@@ -141,16 +150,16 @@ void RetentionWorkload::check_payment(Payment& payment, const Answer& answer) {
   payment.execution_count += answer.is_duplicate ? 0 : 1;
   require_condition(payment.execution_count <= 1 && payment.stamp.value_or(verdict.stamp) == verdict.stamp,
                     payment, "committed twice");
-  require_condition(
-      verdict.results != kExpiredResults ||
-          (options_.expires_results && is_older(verdict.stamp.clock, policy_.result_duration_us, answer)),
-      payment, "lost its results within their retention");
+  require_condition(verdict.results != kExpiredResults ||
+                        (options_.expires_results &&
+                         may_have_expired(payment, verdict.stamp.clock, policy_.result_duration_us, answer)),
+                    payment, "lost its results within their retention");
   payment.stamp = verdict.stamp;
   payment.confirmation_position = std::min(payment.confirmation_position, sends_.size());
 }
 
 void RetentionWorkload::check_history(size_t send_index, const Answer& answer) {
-  const auto [kind, partition] = sends_[send_index];
+  const auto [kind, partition, send_time] = sends_[send_index];
   std::set<int64_t> numbers;
   const std::vector<std::vector<Entry>> scans = decode_scans(answer);
   for (const Entry& entry : scans.at(0)) numbers.insert(entry.value.integer);
@@ -164,7 +173,7 @@ void RetentionWorkload::check_history(size_t send_index, const Answer& answer) {
                                 : payment.confirmation_position <= send_index;
     require_condition(
         !is_covered || numbers.contains(static_cast<int64_t>(index)) ||
-            is_older(payment.stamp->clock, policy_.history[0].duration_us, answer),
+            may_have_expired(payment, payment.stamp->clock, policy_.history[0].duration_us, answer),
         payment,
         fmt::format("has the stamp {}, but left the history of a {} scan at {} within its retention of {} us",
                     payment.stamp->clock, kind == SentRequest::Kind::kLocalScan ? "local" : "strict",
@@ -192,7 +201,7 @@ void RetentionWorkload::check_group(size_t group, const Answer& answer) {
     require_condition(count == counters[{payment.payee, payment.counter_item}] &&
                           std::cmp_equal(count, journal.count(static_cast<int64_t>(index))),
                       payment, "was applied in part");
-    require_condition(count == 0 || payment.effective_send_count > 0, payment,
+    require_condition(count == 0 || !payment.effective_send_times.empty(), payment,
                       "was applied although every send was refused");
     // A late commit may have followed the read.
     require_condition(count == 1 || !payment.stamp || payment.stamp->clock > answer.clock, payment,

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/random.h"
@@ -37,15 +38,15 @@ class RetentionWorkload {
 
   RetentionWorkload(const Topology& topology, Options options);
 
-  // The driver sets it at any time, with a version and a start_clock.
+  // The driver sets it at any time, with a version.
   RetentionPolicy make_policy() const;
   // Returns a new payment, a resend or a scan of a history. `wall_clock` is the true time of day.
   Send make_send(uint64_t wall_clock);
   // Returns a read of payments whose effects have not been checked, or none if all have. The driver repeats
   // it until then, after the last make_send.
   std::optional<Send> make_final_read();
-  // Takes a final answer. A send without one has an unknown outcome.
-  void record_answer(size_t send_index, const Answer& answer);
+  // Takes a final answer. A send without one has an unknown outcome. `wall_clock` is as in make_send.
+  void record_answer(size_t send_index, const Answer& answer, uint64_t wall_clock);
 
   // Returns the first violation, or an empty string.
   const std::string& get_violation() const { return violation_; }
@@ -59,8 +60,9 @@ class RetentionWorkload {
     size_t payer = 0;
     size_t payee = 0;
     uint64_t declared_time = 0;
-    // The sends that may have had an effect, and those that have reported their own commit.
-    int effective_send_count = 0;
+    // The times of the sends that may have had an effect.
+    std::multiset<uint64_t> effective_send_times;
+    // The sends that have reported their own commit.
     int execution_count = 0;
     std::optional<Stamp> stamp;
     // How many sends had been made when the commit was first reported.
@@ -70,18 +72,24 @@ class RetentionWorkload {
     enum class Kind : uint8_t { kPayment, kStrictScan, kLocalScan, kFinalRead } kind;
     // The index of the payment, the partition or the group.
     size_t subject = 0;
+    // Only for a payment.
+    uint64_t wall_clock = 0;
   };
 
   void add_payment(uint64_t wall_clock);
   Transaction make_payment(size_t payment_index) const;
   Send record_send(SentRequest request, Transaction transaction);
-  void check_payment(Payment& payment, const Answer& answer);
+  void check_payment(const SentRequest& send, const Answer& answer);
   void check_history(size_t send_index, const Answer& answer);
   void check_group(size_t group, const Answer& answer);
   // True if data of `clock` may have expired for an answer.
   static bool is_older(uint64_t clock, uint64_t duration_us, const Answer& answer) {
     return clock + duration_us < answer.clock;
   }
+  // The same for the rows that `payment` has stamped. Their age is also real time, since a shard's clock
+  // almost stands still after a corrected jump.
+  bool may_have_expired(const Payment& payment, uint64_t stamp_clock, uint64_t duration_us,
+                        const Answer& answer) const;
   void require_condition(bool condition, const Payment& payment, std::string_view problem);
 
   const Options options_;
@@ -92,6 +100,8 @@ class RetentionWorkload {
   std::deque<std::string> partitions_;
   std::deque<Payment> payments_;
   std::vector<SentRequest> sends_;
+  // The true time of day of the answer that is being checked.
+  uint64_t answer_time_ = 0;
   size_t checked_group_count_ = 0;
   uint64_t expired_count_ = 0;
   std::string violation_;

@@ -150,6 +150,7 @@ bool Evaluator::check_request_rows() {
     if (!observer_.observe_exact_write(key)) return false;
     evaluation_->has_conclusive_conflict |= is_conclusive;
     if (finding <= evaluation_->finding) continue;
+    expiry_.expire_results(stored);
     evaluation_->finding = finding;
     evaluation_->verdict = make_finding_verdict(content_->request_id, finding, row.partition_name.name,
                                                 stored.verdict, results_);

@@ -85,7 +85,7 @@ void Executor::fill_id_partition(const EffectList& effects, const Verdict& answe
     if (effect.kind != EffectKind::kRequest || writer.get_list().count > 0) return;
     // The row keeps the stamp of `answer`, but must last as long as one that this send had stored itself.
     const uint64_t time = std::max(effect.request_header.future_time, get_clock() + kMaxUnstoredLeadUs);
-    const std::string row = encode_fill_row(effect.request_header.scope, answer, time);
+    const std::string row = encode_fill_row(effect.request_header.scope, answer, time, get_expiry_check());
     writer.append_effect({EffectKind::kCopiedRequest, effect.partition, effect.item, Value::make_bytes(row)});
   }));
   // The record has a new stamp, so no row appears below a resolved clock. It is a rejection, so no reader of

@@ -16,7 +16,14 @@ struct RetentionUpdate {
   uint32_t untimed_window_us = 0;
   // The sender's RetentionRecord::trusted_clock, or 0 from an operator's node.
   uint64_t trusted_clock = 0;
-  TIDELINE_FIELDS(settings, untimed_window_us, trusted_clock)
+  std::vector<ErasureLimit> erasure_limits;
+
+  bool is_from_operator() const { return trusted_clock == 0; }
+  static constexpr const char* kFieldNames = "settings, untimed_window_us, trusted_clock";
+  void visit_fields(auto& visit) {
+    visit(settings, untimed_window_us, trusted_clock);
+    if (visit.has_version(kVersion6)) visit(erasure_limits);
+  }
 };
 
 using RetentionMessages = MessageList<RetentionUpdate>;

@@ -81,6 +81,7 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
         if (!apply_clock(fields, first_id)) return false;
         break;
       case RecordKind::kRetention:
+        retention_ = {};
         if (!fields.read_all(retention_)) return false;
         break;
       case RecordKind::kSplit:
@@ -248,7 +249,8 @@ absl::Cord LogState::encode_state() const {
     bytes.clear();
   };
   append_encoded(bytes, next_record_id_, clock_, epoch_decoder_.encode_state());
-  if (retention_.horizons != Horizons() || retention_.untimed_write_clock != 0 || !ownership_.is_default())
+  if (retention_.horizons != Horizons() || retention_.trusted_clock != 0 ||
+      retention_.untimed_write_clock != 0 || !ownership_.is_default())
     append_encoded(bytes, kSectionMarker, retention_);
   if (!ownership_.is_default()) append_encoded(bytes, kSectionMarker, ownership_);
   open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {

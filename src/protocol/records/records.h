@@ -116,6 +116,14 @@ struct DigestRecord {
   void visit_fields(auto& /*visit*/) {}
 };
 
+// The shard had reached `clock` at least `age_us` ago, as measured on the monotonic clocks of its leaders.
+struct ClockSample {
+  uint64_t clock = 0;
+  uint64_t age_us = 0;
+
+  TIDELINE_FIELDS(clock, age_us)
+};
+
 // Replaces the shard's state of retention. No write follows it in its epoch.
 struct RetentionRecord {
   static constexpr RecordKind kKind = RecordKind::kRetention;
@@ -127,8 +135,19 @@ struct RetentionRecord {
   Horizons horizons;
   // The time of day of a recent write without a request time, or 0. See RetentionKeeper.
   uint64_t untimed_write_clock = 0;
+  // These two are logged from cluster version 6 on. The limits ascend in both of their fields.
+  std::vector<ErasureLimit> erasure_limits;
+  // Oldest first. They date the stamps while the shard's clock is ahead of the time of day that it trusts.
+  std::vector<ClockSample> clock_samples;
 
-  TIDELINE_FIELDS(settings, trusted_clock, awaited_erasure_clock, horizons, untimed_write_clock)
+  void visit_fields(auto& visit) {
+    // No time of day is 1.
+    constexpr uint8_t kVersion6Marker = 1;
+    visit(settings, trusted_clock, awaited_erasure_clock, horizons);
+    if (visit.has_marker(kVersion6Marker, !erasure_limits.empty() || !clock_samples.empty()))
+      visit(erasure_limits, clock_samples);
+    visit(untimed_write_clock);
+  }
 };
 
 // Gives `partitions` to the new shard `child`. No open or later record uses them.

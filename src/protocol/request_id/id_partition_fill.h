@@ -8,12 +8,15 @@
 
 #include <string>
 
-#include "protocol/request_id/stored_row.h"
+#include "protocol/retention/expiry_check.h"
 
 namespace tideline {
 
 // Returns the encoded row for the empty id_partition of a send with `scope`. `answer` is the send's verdict
-// from make_finding_verdict. `future_time` is as in RequestRowHeader.
-std::string encode_fill_row(StoredScope scope, const Verdict& answer, uint64_t future_time);
+// from make_finding_verdict. `future_time` is as in RequestRowHeader. The row omits results that have expired
+// by `expiry`: this shard may have purged them from its files, while the shard of the original row still
+// returns them.
+std::string encode_fill_row(StoredScope scope, const Verdict& answer, uint64_t future_time,
+                            const ExpiryCheck& expiry);
 
 }  // namespace tideline

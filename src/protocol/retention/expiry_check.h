@@ -1,6 +1,8 @@
 // What a leader's evaluator needs to know about retention.
 #pragma once
 
+#include <functional>
+
 #include "model/transaction.h"
 #include "protocol/planted_bug.h"
 #include "protocol/request_id/row_plan.h"
@@ -35,7 +37,17 @@ struct ExpiryCheck {
     const bool is_ahead = request.declared_time > min_stamp_clock + kMaxUnstoredLeadUs;
     return is_ahead && !is_planted(PlantedBug::forget_future_time) ? request.declared_time : 0;
   }
+  // Replaces the results of a stored request with kExpiredResults, if they may not be returned or copied.
+  void expire_results(RequestRowValue& row) const {
+    const uint64_t clock = row.verdict.stamp.clock;
+    if (has_live_results(row) &&
+        (horizons.results.has_expired(clock) || (expire_overdue_results && expire_overdue_results(clock))))
+      row.verdict.results = kExpiredResults;
+  }
 
+  // Returns true if results with this stamp clock are past the deadline of an erasure, and then makes the
+  // open epoch log that. After an outage, sends arrive before the heartbeat that advances the horizons.
+  std::function<bool(uint64_t)> expire_overdue_results;
   // Those of the leader's sealed epochs.
   Horizons horizons;
   // No later stamp of a transaction with this shard is lower.

@@ -10,14 +10,24 @@ constexpr Duration kUpdateInterval = std::chrono::seconds(1);
 constexpr Duration kMaxHopDelay = std::chrono::milliseconds(150);
 // A write without a request time may be this much later than RetentionRecord::untimed_write_clock.
 constexpr Duration kUntimedWriteLogInterval = std::chrono::seconds(5);
+// A new leader's trusted clock starts up to this much behind.
+constexpr uint64_t kTrustedClockLogIntervalUs = 10'000'000;
 
 }  // namespace
 
 void RetentionKeeper::resume_from_state(const LogState& state) {
   record_ = state.get_retention();
+  // A record of cluster version 5 has no erasure limits.
+  adopt_settings({}, record_);
+  logged_trusted_clock_ = record_.trusted_clock;
   inherited_write_clock_ = record_.untimed_write_clock;
   check_.horizons = record_.horizons;
   check_.min_stamp_clock = builder_.get_clock();
+  check_.expire_overdue_results = [this](uint64_t stamp_clock) {
+    if (stamp_clock >= find_overdue_result_clock(clock_.wall_clock, record_)) return false;
+    request_record();
+    return true;
+  };
 }
 
 void RetentionKeeper::handle_update(const RetentionUpdate& update) {
@@ -26,7 +36,13 @@ void RetentionKeeper::handle_update(const RetentionUpdate& update) {
       window.count() > 0)
     record_untimed_write(clock_.now + window - kUntimedWriteWindow - kMaxHopDelay);
   peer_trusted_clock_ = std::max(peer_trusted_clock_, update.trusted_clock);
-  if (!adopt_settings(update.settings, clock_.wall_clock, record_)) return;
+  RetentionSettings settings = update.settings;
+  // An operator's policy is a compare-and-set on one shard, so of two concurrent changes only one takes
+  // effect. With the version 0, a policy replaces none, but still gives an erasure its deadline.
+  if (update.is_from_operator() && (builder_.get_shard() != kPolicyShard ||
+                                    settings.policy.version != record_.settings.policy.version + 1))
+    settings.policy.version = 0;
+  if (!adopt_settings(settings, record_, update.erasure_limits)) return;
   next_update_time_ = Time::min();
   request_record();
 }
@@ -34,21 +50,54 @@ void RetentionKeeper::handle_update(const RetentionUpdate& update) {
 void RetentionKeeper::on_heartbeat() {
   const Time now = clock_.now;
   check_.min_stamp_clock = builder_.get_clock();
+  update_trusted_clock();
   if (check_.has_untimed_write) take_untimed_write();
+  announce_policy();
   if (now >= next_update_time_) send_update();
   if (record_.settings == RetentionSettings()) return;
   // These records bypass admission, so they would otherwise outrun a slow replication without limit.
   const bool is_previous_applied = applied_state_.get_retention().horizons.clock >= record_.horizons.clock;
-  if (is_previous_applied && now >= next_advance_time_ && get_advance_interval(record_.settings.policy) &&
-      clock_.wall_clock > record_.trusted_clock)
+  // A time of day that stands still, or is unknown, causes no records. One that was set back does.
+  const bool has_clock_moved =
+      clock_.wall_clock > last_advance_clock_ || clock_.wall_clock + kMaxClockLeadUs < last_advance_clock_;
+  if (is_previous_applied && has_clock_moved && now >= next_advance_time_ && get_advance_interval(record_))
     request_record();
-  const std::optional<uint64_t> write_clock = find_due_purge(record_);
-  if (!write_clock || builder_.get_clock() < *write_clock) return;
+  advance_purge();
+}
+
+void RetentionKeeper::complete_epoch() {
+  if (check_.has_untimed_write) take_untimed_write();
+  if (is_record_due_) advance_record();
+  if (!std::exchange(is_record_changed_, false) &&
+      record_.trusted_clock < logged_trusted_clock_ + kTrustedClockLogIntervalUs)
+    return;
+  logged_trusted_clock_ = record_.trusted_clock;
+  RetentionRecord record = record_;
+  if (topology_.cluster_version < kVersion6) {
+    record.erasure_limits.clear();
+    record.clock_samples.clear();
+  }
+  builder_.append_record(record);
+}
+
+void RetentionKeeper::update_trusted_clock() {
+  advance_trusted_clock(clock_.wall_clock, clock_.now - std::exchange(last_clock_update_time_, clock_.now),
+                        record_, peer_trusted_clock_);
+}
+
+void RetentionKeeper::advance_purge() {
+  if (!waiting_purge_) {
+    const std::optional<uint64_t> write_clock = find_due_purge(record_);
+    if (!write_clock || builder_.get_clock() < *write_clock) return;
+    // Until the results expired, a resend could copy them into a write with a later stamp than the erasure.
+    waiting_purge_ = {builder_.get_clock(), record_.horizons.results.clock};
+  }
   // An idle shard must log its clock to resolve it.
-  if (applied_state_.get_clock() < *write_clock) builder_.take_position();
+  if (applied_state_.get_clock() < waiting_purge_->write_clock) builder_.take_position();
   const uint64_t resolved_clock = ResolvedClock(applied_state_).compute_shard_clock();
-  if (resolved_clock < *write_clock) return;
-  start_purge(resolved_clock, record_);
+  if (resolved_clock < waiting_purge_->write_clock) return;
+  start_purge({resolved_clock, waiting_purge_->result_clock}, record_);
+  waiting_purge_.reset();
   request_record();
 }
 
@@ -79,8 +128,26 @@ void RetentionKeeper::record_untimed_write(Time time) {
   untimed_write_time_ = std::max(untimed_write_time_.value_or(time), time);
 }
 
+RetentionUpdate RetentionKeeper::make_update() const {
+  RetentionUpdate update{.settings = record_.settings,
+                         .trusted_clock = std::max<uint64_t>(record_.trusted_clock, 1),
+                         .erasure_limits = record_.erasure_limits};
+  // The next leader could accept another policy for a version that is not yet durable.
+  update.settings.policy = applied_state_.get_retention().settings.policy;
+  return update;
+}
+
+void RetentionKeeper::announce_policy() {
+  const uint64_t version = applied_state_.get_retention().settings.policy.version;
+  if (builder_.get_shard() != kPolicyShard || std::exchange(announced_version_, version) == version) return;
+  const RetentionUpdate update = make_update();
+  for (ShardId shard = 0; shard < topology_.shards.size(); ++shard) {
+    if (shard != kPolicyShard) router_.send_to_leader(shard, update);
+  }
+}
+
 void RetentionKeeper::send_update() {
-  RetentionUpdate update{.settings = record_.settings, .trusted_clock = record_.trusted_clock};
+  RetentionUpdate update = make_update();
   if (const std::optional<Duration> age = get_untimed_write_age();
       age && *age < kUntimedWriteWindow && record_.horizons.request_ids.clock == 0)
     update.untimed_window_us = static_cast<uint32_t>((kUntimedWriteWindow - *age).count());
@@ -97,10 +164,11 @@ void RetentionKeeper::request_record() {
 void RetentionKeeper::advance_record() {
   is_record_due_ = false;
   is_record_changed_ = true;
-  // The shard's own clock would stay in the future after the wall clocks have been there.
-  advance_horizons(clock_.wall_clock, clock_.now - std::exchange(last_advance_time_, clock_.now), record_,
-                   peer_trusted_clock_);
-  next_advance_time_ = clock_.now + get_advance_interval(record_.settings.policy).value_or(Duration(0));
+  update_trusted_clock();
+  advance_horizons(clock_.wall_clock, clock_.now - std::exchange(last_advance_time_, clock_.now),
+                   builder_.get_clock(), record_);
+  last_advance_clock_ = clock_.wall_clock;
+  next_advance_time_ = clock_.now + get_advance_interval(record_).value_or(Duration(0));
   for (const std::string& prefix : std::exchange(check_.requested_scope.plain_prefixes, {}))
     record_.horizons.history_scope.add_plain_prefix(prefix);
   // A snapshot at an earlier clock may already have been read.

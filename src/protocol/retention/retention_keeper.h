@@ -20,6 +20,7 @@ class RetentionKeeper {
         builder_(builder),
         applied_state_(applied_state),
         check_(check),
+        last_clock_update_time_(clock.now),
         last_advance_time_(clock.now) {}
 
   // `state` reflects all earlier epochs, and the builder has resumed from it.
@@ -32,12 +33,9 @@ class RetentionKeeper {
   }
   // Must directly precede the sealing of an epoch. New horizons thus never govern a write of their own epoch,
   // and replicas can pass them to their stores between epochs.
-  void complete_epoch() {
-    if (check_.has_untimed_write) take_untimed_write();
-    if (is_record_due_) advance_record();
-    if (std::exchange(is_record_changed_, false)) builder_.append_record(record_);
-  }
+  void complete_epoch();
 
+  uint64_t get_trusted_clock() const { return record_.trusted_clock; }
   // Returns how long ago this leader, or one before it in the ring, last got a write without a request time.
   std::optional<Duration> get_untimed_write_age() const;
 
@@ -46,6 +44,12 @@ class RetentionKeeper {
   // Clears ExpiryCheck::has_untimed_write, and logs the time if the last record has a much earlier one.
   void take_untimed_write();
   void record_untimed_write(Time time);
+  void update_trusted_clock();
+  void advance_purge();
+  RetentionUpdate make_update() const;
+  // On kPolicyShard, sends a new policy to all other shards.
+  void announce_policy();
+  // Sends the settings to the next shard, which repairs lost announcements.
   void send_update();
   void request_record();
   void advance_record();
@@ -63,7 +67,14 @@ class RetentionKeeper {
   bool is_record_changed_ = false;
   // RetentionRecord::untimed_write_clock of the earlier leaders.
   uint64_t inherited_write_clock_ = 0;
+  uint64_t logged_trusted_clock_ = 0;
+  uint64_t announced_version_ = 0;
+  // A purge that starts once its write clock is resolved.
+  std::optional<PurgeScope> waiting_purge_;
+  Time last_clock_update_time_;
   Time last_advance_time_;
+  // The time of day at last_advance_time_.
+  uint64_t last_advance_clock_ = 0;
   Time next_advance_time_ = Time::min();
   // The highest trusted clock of another shard.
   uint64_t peer_trusted_clock_ = 0;

@@ -12,6 +12,8 @@ namespace tideline {
 namespace {
 
 constexpr Duration kWorkerTimeout = std::chrono::seconds(2);
+// The leaders of other nodes may be ahead of those of this one, but not by this much.
+constexpr uint64_t kMaxLeaderSkewUs = 10'000'000;
 
 v1::NodeRetention::Replica describe_replica(Replica& replica) {
   const RetentionRecord& record = replica.get_applied_state().get_retention();
@@ -22,10 +24,37 @@ v1::NodeRetention::Replica describe_replica(Replica& replica) {
   message.set_purged_scope(encode(replica.get_state().store.get_purged_scope()));
   if (Leader* leader = replica.get_leader()) {
     message.set_leader_clock(leader->take_clock().clock);
+    message.set_trusted_clock(leader->get_retention().get_trusted_clock());
     if (const std::optional<Duration> age = leader->get_retention().get_untimed_write_age())
       message.set_untimed_write_age_us(age->count());
   }
   return message;
+}
+
+// The shards keep only the highest clocks, so one from the future would block all later purges or erasures.
+grpc::Status check_clocks(const v1::NodeRetention& node, const RetentionSettings& settings) {
+  uint64_t leader_clock = 0;
+  for (const v1::NodeRetention::Replica& replica : node.replicas())
+    leader_clock = std::max(leader_clock, replica.leader_clock());
+  for (const auto& [name, clock] :
+       {std::pair{"purge_clock", settings.purge_clock}, {"erasure_clock", settings.erasure_clock}}) {
+    if (clock <= leader_clock + kMaxLeaderSkewUs) continue;
+    return {grpc::StatusCode::OUT_OF_RANGE,
+            fmt::format("{} is {}, but the clock of the node's leaders is {}", name, clock, leader_clock)};
+  }
+  return grpc::Status::OK;
+}
+
+// The leaders tell each other of such writes, so those of one node know of all.
+grpc::Status check_untimed_writes(const v1::NodeRetention& node, const RetentionPolicy& policy) {
+  Duration age = Duration::max();
+  for (const v1::NodeRetention::Replica& replica : node.replicas()) {
+    if (Horizons horizons; decode(replica.horizons(), horizons) && horizons.request_ids.clock != 0)
+      return grpc::Status::OK;
+    if (replica.has_untimed_write_age_us()) age = std::min(age, Duration(replica.untimed_write_age_us()));
+  }
+  const std::string error = find_untimed_write_error(policy, age);
+  return error.empty() ? grpc::Status::OK : grpc::Status(grpc::StatusCode::FAILED_PRECONDITION, error);
 }
 
 class RetentionService final : public v1::Retention::Service {
@@ -50,7 +79,13 @@ class RetentionService final : public v1::Retention::Service {
       return {grpc::StatusCode::INVALID_ARGUMENT, "settings is malformed"};
     if (const std::string error = find_policy_error(settings.policy); !error.empty())
       return {grpc::StatusCode::INVALID_ARGUMENT, error};
-    if (grpc::Status status = check_untimed_writes(settings.policy); !status.ok()) return status;
+    if (settings == RetentionSettings()) return grpc::Status::OK;
+    v1::NodeRetention node;
+    if (grpc::Status status = describe_node(&node); !status.ok()) return status;
+    if (std::ranges::none_of(node.replicas(), &v1::NodeRetention::Replica::has_leader_clock))
+      return {grpc::StatusCode::UNAVAILABLE, "the node leads no shard"};
+    if (grpc::Status status = check_clocks(node, settings); !status.ok()) return status;
+    if (grpc::Status status = check_untimed_writes(node, settings.policy); !status.ok()) return status;
     log_event("retention update requested", {{"policy_version", settings.policy.version},
                                              {"purge_clock", settings.purge_clock},
                                              {"erasure_clock", settings.erasure_clock},
@@ -86,24 +121,6 @@ class RetentionService final : public v1::Retention::Service {
     }
     response->set_has_deleted_epochs(runtime_.get_storage().has_deleted_epochs());
     return grpc::Status::OK;
-  }
-
-  // The leaders tell each other of such writes, so those of this node know of all.
-  grpc::Status check_untimed_writes(const RetentionPolicy& policy) {
-    if (policy.request_id_duration_us == 0) return grpc::Status::OK;
-    v1::NodeRetention node;
-    if (grpc::Status status = describe_node(&node); !status.ok()) return status;
-    bool has_leader = false;
-    Duration age = Duration::max();
-    for (const v1::NodeRetention::Replica& replica : node.replicas()) {
-      if (Horizons horizons; decode(replica.horizons(), horizons) && horizons.request_ids.clock != 0)
-        return grpc::Status::OK;
-      has_leader |= replica.has_leader_clock();
-      if (replica.has_untimed_write_age_us()) age = std::min(age, Duration(replica.untimed_write_age_us()));
-    }
-    if (!has_leader) return {grpc::StatusCode::UNAVAILABLE, "the node leads no shard"};
-    const std::string error = find_untimed_write_error(policy, age);
-    return error.empty() ? grpc::Status::OK : grpc::Status(grpc::StatusCode::FAILED_PRECONDITION, error);
   }
 
   grpc::Status check_call(const grpc::ServerContext& context, const std::string& cluster_id) const {

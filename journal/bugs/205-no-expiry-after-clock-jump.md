@@ -1,0 +1,17 @@
+# After a corrected clock jump, nothing new expired
+
+**Found by** an independent tester, which was a model. After all clocks had been a year ahead for 2 s, new history and results did not expire, and no erasure completed.
+
+**Cause.** A shard's clock never runs backwards, so all later stamps were a year ahead. The horizons followed the time of day.
+
+**Fix.** While its clock is ahead, a leader samples it, and ages the samples on its monotonic clock. A stamp expires once a sample at or above it is as old as the retention.
+[The decision](../decisions/erasure-deadlines.md) has the alternatives.
+
+**Tests.** `Retention.DataExpiresAndErasuresCompleteAfterACorrectedClockJump`, `RetentionScheduleTest.StampsFromTheFutureExpireByElapsedTimeWithFewSamples` and `ClocksThatFallBackExpireNothingEarly`.
+`RetentionWorkload` measured ages only in stamps, which made this bug a requirement. It now also accepts an expiry once the retention has passed in true time since the first send that may have committed.
+
+**Cost.** After a jump, records have up to about 100 samples, and data lasts up to a quarter longer. Below cluster version 6 the samples are not logged, so each new leader starts to count again.
+Once the horizon of a history has passed into the future, imported rows with correct stamps expire at once.
+
+**Not fixed.** Rows of request ids still stay for the length of the jump, without their results if those have a retention or an erasure follows. Their horizon is also compared with the clients' request times, so it cannot follow the stamps.
+A second horizon would need each row's request time, which rows omit when it is below the stamp, and new summaries in the manifests.
