@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/data_command.h"
 #include "cli/feed_files.h"
+#include "cli/standard_streams.h"
 #include "model/token.h"
 #include "server/stop_signals.h"
 
@@ -57,15 +58,18 @@ client::FeedOptions make_feed_options(const FeedFlags& flags, const std::string&
 }
 
 // Returns a mutex that delays the exit on SIGINT or SIGTERM, so that the output ends with a whole batch.
-std::timed_mutex& exit_on_stop_signal() {
+// With `has_end`, that exit is a failure, because success means that the output is complete.
+std::timed_mutex& exit_on_stop_signal(bool has_end) {
   static std::timed_mutex output_mutex;
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal_number : {SIGINT, SIGTERM}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  std::thread([signals] {
+  std::thread([signals, has_end] {
     wait_for_stop_signal(signals);
-    std::_Exit(output_mutex.try_lock_for(kStopTimeout) ? EXIT_SUCCESS : EXIT_FAILURE);
+    const bool has_whole_batch = output_mutex.try_lock_for(kStopTimeout);
+    if (has_end) print_error("the feed was stopped before it reached --until");
+    std::_Exit(has_whole_batch && !has_end ? EXIT_SUCCESS : EXIT_FAILURE);
   }).detach();
   return output_mutex;
 }
@@ -80,7 +84,7 @@ void run_feed(const DataArguments& arguments, const FeedFlags& flags) {
   if (!cursor.empty()) options.cursor = cursor;
 
   FeedWriter writer(output_file ? output_file->get_stream() : stdout);
-  std::timed_mutex& output_mutex = exit_on_stop_signal();
+  std::timed_mutex& output_mutex = exit_on_stop_signal(flags.until.has_value());
   Time next_cursor_time = Time::min();
   std::string written_cursor;
   const auto write_batch = [&](const client::FeedBatch& batch) {

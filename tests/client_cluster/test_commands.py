@@ -115,6 +115,16 @@ def test_interrupted_write_is_unknown_and_names_generated_id(
     assert process.returncode == 4
 
 
+def test_feed_that_is_stopped_before_its_end_fails(silent_listener: socket.socket) -> None:
+    endpoint = f"127.0.0.1:{silent_listener.getsockname()[1]}"
+    command = [PROGRAM, "feed", "--until", "now", "--endpoint", endpoint, "--timeout", "300"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        with silent_listener.accept()[0]:
+            process.terminate()
+            assert "before it reached --until" in process.communicate()[1]
+    assert process.returncode == 1
+
+
 def test_failed_output_does_not_change_exit_status(
     cluster: LocalCluster, silent_listener: socket.socket
 ) -> None:
