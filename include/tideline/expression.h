@@ -1,11 +1,11 @@
 // Integers that the cluster computes from constants and the earlier gets of a transaction.
 #pragma once
 
+#include <compare>
 #include <concepts>
 #include <cstdint>
 #include <initializer_list>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "tideline/integer.h"
@@ -92,10 +92,10 @@ class Expression {
   // A get that a transaction must have to use the expression.
   struct RequiredGet {
     uint32_t operation_index = 0;
-    std::string partition;
-    std::string item;
+    // Unique in the process. Another get of the same key may follow other writes, and have another value.
+    uint64_t id = 0;
 
-    bool operator==(const RequiredGet&) const = default;
+    auto operator<=>(const RequiredGet&) const = default;
   };
 
   // The field numbers of tideline.v1.Expression.
@@ -130,7 +130,7 @@ inline Expression get_cluster_time() { return {Expression::Operator::kNow, 1}; }
 // A get of the transaction that the expression is used in; Transaction::read returns one. As an Expression it
 // is the integer that the get returns, and rejects the transaction if the key is absent or holds bytes.
 //
-// A transaction that lacks that get at the handle's index throws std::invalid_argument when it is given the
+// Any other transaction than its own, or a copy of that, throws std::invalid_argument when it is given the
 // handle.
 class ReadHandle : public Expression {
  public:
@@ -148,7 +148,7 @@ class ReadHandle : public Expression {
  private:
   friend class Transaction;
 
-  ReadHandle(uint32_t operation_index, std::string_view partition, std::string_view item);
+  explicit ReadHandle(const RequiredGet& get);
 
   uint32_t index_;
 };

@@ -100,7 +100,7 @@ class Transaction {
   Transaction& only_if(const Expression& guard);
 
   // Appends all operations of `other`, which must be another object. Their expressions keep referring to its
-  // gets.
+  // gets. Its handles are valid here only if this transaction was empty.
   Transaction& extend(const Transaction& other);
   // Removes all operations and keeps the capacity.
   void clear();
@@ -117,14 +117,12 @@ class Transaction {
  private:
   friend class OperationEncoder;
 
-  // Returns an empty view if there is no such operation.
-  std::string_view find_encoded_operation(size_t operation_index);
   // Throws std::invalid_argument if `expression` has a handle of another transaction.
-  void check_handles(const Expression& expression);
+  void check_handles(const Expression& expression) const;
 
   std::string encoded_operations_;
-  // The end offsets of the first operations, as far as find_encoded_operation has needed them.
-  std::vector<size_t> operation_end_offsets_;
+  // Those of the handles that read has returned, ascending.
+  std::vector<Expression::RequiredGet> handle_gets_;
   size_t operation_count_ = 0;
   size_t last_operation_offset_ = 0;
   size_t id_partition_offset_ = 0;

@@ -1,8 +1,8 @@
-# The renewal of a pin waits behind the client's backlog
+# Bug 261: the renewal of a pin waits behind the client's backlog
 
-**Found by** an independent tester (a model), by reading.
+**Found by** an independent tester (a model) of the clients.
 
-**Symptom.** In the simulated dispatchers of Go, Java and TypeScript, a renewal was not sent while earlier requests were queued. A backlog of 15 s would have lost the pin. It was not tried on a real cluster.
+**Symptom.** In TypeScript, an open snapshot expired while its client had 20 MB of writes for a slow link. Go and Java had the same queue.
 
 **Cause.** Only C++ and Python gave renewals priority.
 

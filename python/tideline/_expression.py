@@ -15,8 +15,9 @@ _RESULT_OF_KEY = make_varint_key(_Message.RESULT_OF_FIELD_NUMBER)
 _EXISTS_KEY = make_varint_key(_Message.EXISTS_FIELD_NUMBER)
 
 Operand = Union["Expression", int]
-# The operation index, partition and item of each get that a transaction must have to use an expression.
-_RequiredGets = frozenset[tuple[int, bytes, bytes]]
+# The operation index and the unique id of each get that a transaction must have to use an expression. Another
+# get of the same key may follow other writes, and have another value.
+_RequiredGets = frozenset[tuple[int, int]]
 
 
 class Expression:
@@ -107,7 +108,7 @@ class ReadHandle(Expression):
     """A get of the transaction that the expression is used in. Transaction.read returns one.
 
     As an Expression it is the integer that the get returns, and rejects the transaction if the key is absent
-    or holds bytes. A transaction that lacks that get at the handle's index refuses it with ValueError.
+    or holds bytes. Any other transaction than its own, or a copy of that, refuses it with ValueError.
     """
 
     __slots__ = ("index",)

@@ -1,5 +1,6 @@
 """The builder of a transaction."""
 
+import itertools
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Self
@@ -38,6 +39,8 @@ _ENTRY_KEY = make_bytes_key(_Operation.EXPECTED_ENTRIES_FIELD_NUMBER)
 _ENTRY_ITEM_KEY = make_bytes_key(proto.Entry.ITEM_FIELD_NUMBER)
 _ENTRY_BYTES_KEY = make_bytes_key(proto.Entry.BYTES_VALUE_FIELD_NUMBER)
 _ENTRY_INTEGER_KEY = make_varint_key(proto.Entry.INTEGER_VALUE_FIELD_NUMBER)
+
+_get_ids = itertools.count()
 
 
 def _encode_entry(item: Bytes, value: Bytes | int) -> bytes:
@@ -81,11 +84,14 @@ class Transaction:
         self._operation_count = 0
         self._id_partition = b""
         self._has_expressions = False
+        # The required_gets of the handles that read has returned.
+        self._handle_gets: set[tuple[int, int]] = set()
         self.has_writes = False
 
     def __copy__(self) -> Self:
         duplicate = type(self).__new__(type(self))
         vars(duplicate).update(vars(self), _encoded_parts=self._encoded_parts.copy())
+        duplicate._handle_gets = self._handle_gets.copy()
         return duplicate
 
     def __len__(self) -> int:
@@ -101,7 +107,8 @@ class Transaction:
         same for the whole transaction.
         """
         handle = ReadHandle(len(self.get(partition, item)) - 1)
-        handle.required_gets = frozenset([(handle.index, encode_text(partition), encode_text(item))])
+        handle.required_gets = frozenset([(handle.index, next(_get_ids))])
+        self._handle_gets |= handle.required_gets
         return handle
 
     def scan(self, partition: Bytes, scan_range: ScanRange = ScanRange()) -> "Transaction":
@@ -181,8 +188,12 @@ class Transaction:
         return self
 
     def extend(self, other: "Transaction") -> "Transaction":
-        """Append all operations of `other`. Their expressions keep referring to its gets."""
+        """Append all operations of `other`. Their expressions keep referring to its gets.
+
+        Its handles are valid here only if this transaction was empty.
+        """
         if self._operation_count == 0:
+            self._handle_gets = other._handle_gets.copy()
             self._id_partition = other._id_partition
         if other._has_expressions and self._operation_count > 0:
             for operation in proto.Transaction.FromString(other.encode_operations()).operations:
@@ -209,19 +220,12 @@ class Transaction:
         """Return the message tideline.v1.Transaction with only its operations."""
         return b"".join(self._encoded_parts)
 
-    def _has_get(self, index: int, partition: bytes, item: bytes) -> bool:
-        if index >= self._operation_count:
-            return False
-        operation = _Operation.FromString(b"".join(self._encoded_parts[4 * index + 2 : 4 * index + 4]))
-        return (operation.kind, operation.partition, operation.item) == (_Operation.GET, partition, item)
-
     def _encode_operand(self, key: bytes, operand: Operand) -> bytes:
-        for index, partition, item in operand.required_gets if isinstance(operand, Expression) else ():
-            if not self._has_get(index, partition, item):
-                raise ValueError(
-                    f"the expression has a ReadHandle of another transaction: operation {index} of this "
-                    f"transaction is not the get of partition {partition!r} and item {item!r}"
-                )
+        if isinstance(operand, Expression) and (foreign_gets := operand.required_gets - self._handle_gets):
+            raise ValueError(
+                f"the expression has a ReadHandle of another transaction: operation {min(foreign_gets)[0]} "
+                "of this transaction is not the get of that handle"
+            )
         return encode_operand(key, operand)
 
     def _encode_integer(self, constant_key: bytes, expression_key: bytes, integer: Operand) -> bytes:

@@ -36,9 +36,8 @@ Expression::Expression(Operator node, std::initializer_list<const Expression*> o
   }
 }
 
-ReadHandle::ReadHandle(uint32_t operation_index, std::string_view partition, std::string_view item)
-    : ReadHandle(operation_index) {
-  required_gets_.push_back({operation_index, std::string(partition), std::string(item)});
+ReadHandle::ReadHandle(const RequiredGet& get) : ReadHandle(get.operation_index) {
+  required_gets_.push_back(get);
 }
 
 Expression ReadHandle::exists() const {

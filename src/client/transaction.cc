@@ -1,6 +1,7 @@
 #include "tideline/transaction.h"
 
 #include <algorithm>
+#include <atomic>
 #include <stdexcept>
 
 #include "client/operation_encoder.h"
@@ -75,19 +76,6 @@ void shift_references(google::protobuf::Message& message, uint32_t offset) {
     for (int index = 0; index < reflection.FieldSize(message, field); ++index)
       shift_references(*reflection.MutableRepeatedMessage(&message, field, index), offset);
   }
-}
-
-bool is_get_of_key(std::string_view operation, std::string_view partition, std::string_view item) {
-  bool is_get = false;
-  std::string_view actual_partition;
-  std::string_view actual_item;
-  for (rpc::FieldReader fields(operation); fields.read_field();) {
-    const int field_number = fields.get_field_number();
-    if (field_number == Operation::kKindFieldNumber) is_get = fields.get_unsigned() == Operation::GET;
-    if (field_number == Operation::kPartitionFieldNumber) actual_partition = fields.get_bytes();
-    if (field_number == Operation::kItemFieldNumber) actual_item = fields.get_bytes();
-  }
-  return is_get && actual_partition == partition && actual_item == item;
 }
 
 }  // namespace
@@ -180,30 +168,18 @@ Transaction& Transaction::check_range(std::string_view partition, const ScanRang
 }
 
 ReadHandle Transaction::read(std::string_view partition, std::string_view item) {
-  // The arguments may point into encoded_operations_, which get may reallocate.
-  ReadHandle handle(static_cast<uint32_t>(operation_count_), partition, item);
+  static std::atomic<uint64_t> next_id = 0;
+  const auto operation_index = static_cast<uint32_t>(operation_count_);
   get(partition, item);
-  return handle;
+  handle_gets_.push_back({operation_index, next_id.fetch_add(1, std::memory_order_relaxed)});
+  return ReadHandle(handle_gets_.back());
 }
 
-std::string_view Transaction::find_encoded_operation(size_t operation_index) {
-  for (size_t index = std::min(operation_index, operation_end_offsets_.size());; ++index) {
-    rpc::FieldReader reader(
-        get_encoded_operations().substr(index == 0 ? 0 : operation_end_offsets_[index - 1]));
-    if (!reader.read_field()) return {};
-    const std::string_view operation = reader.get_bytes();
-    if (index == operation_index) return operation;
-    // only_if may still move the end of the last operation.
-    if (index + 1 >= operation_count_) return {};
-    operation_end_offsets_.push_back(operation.data() + operation.size() - encoded_operations_.data());
-  }
-}
-
-void Transaction::check_handles(const Expression& expression) {
-  for (const auto& [operation_index, partition, item] : expression.required_gets_) {
-    if (is_get_of_key(find_encoded_operation(operation_index), partition, item)) continue;
+void Transaction::check_handles(const Expression& expression) const {
+  for (const Expression::RequiredGet& get : expression.required_gets_) {
+    if (std::ranges::binary_search(handle_gets_, get)) continue;
     throw std::invalid_argument("the expression has a ReadHandle of another transaction: operation " +
-                                std::to_string(operation_index) +
+                                std::to_string(get.operation_index) +
                                 " of this transaction is not the get of that handle");
   }
 }
@@ -293,7 +269,7 @@ Transaction& Transaction::extend(const Transaction& other) {
 
 void Transaction::clear() {
   encoded_operations_.clear();
-  operation_end_offsets_.clear();
+  handle_gets_.clear();
   operation_count_ = id_partition_offset_ = 0;
   has_writes_ = has_expressions_ = false;
 }

@@ -112,7 +112,7 @@ TEST(ExpressionTest, RefusesAHandleOfAnotherTransactionInEveryRole) {
   EXPECT_EQ(other.get_encoded_operations(), operations);
 }
 
-TEST(ExpressionTest, HandleIsValidWhereverItsGetKeepsItsIndex) {
+TEST(ExpressionTest, HandleIsValidOnlyInItsTransactionAndItsCopies) {
   Transaction original = Transaction().remove("p", "i").only_if(1);
   const ReadHandle held = original.read("payer", "");
   Transaction copy = original.check("p", held);
@@ -125,7 +125,15 @@ TEST(ExpressionTest, HandleIsValidWhereverItsGetKeepsItsIndex) {
   EXPECT_THROW(original.get("p", "long item").get("payer", "limit").check("p", held), std::invalid_argument);
   EXPECT_NO_THROW(original.check("p", ReadHandle(1)));
   original.clear();
-  EXPECT_NO_THROW(original.get("p", "a").get("payer", "").check("p", held));
+  EXPECT_THROW(original.get("p", "a").get("payer", "").check("p", held), std::invalid_argument);
+}
+
+TEST(ExpressionTest, HandleOfAnAppendedTransactionDoesNotMeanAnEarlierGetOfItsKey) {
+  Transaction fee;
+  fee.add("ann", "balance", -min(fee.read("ann", "balance"), 30));
+  Transaction sweep;
+  const ReadHandle remainder = sweep.read("ann", "balance");
+  EXPECT_THROW(fee.extend(sweep).add("ben", "balance", remainder), std::invalid_argument);
 }
 
 }  // namespace

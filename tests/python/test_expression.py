@@ -79,13 +79,15 @@ def test_handle_of_another_transaction_is_refused_in_every_role() -> None:
     assert other.encode_operations() == operations
 
 
-def test_handle_is_valid_wherever_its_get_keeps_its_index() -> None:
+def test_handle_is_valid_only_in_its_transaction_and_its_copies() -> None:
     original = Transaction().delete("p", "i").only_if(1)
     held = original.read("payer", "")
     for copy_object in (copy.copy, copy.deepcopy, lambda value: pickle.loads(pickle.dumps(value))):
         copy_object(original).check("p", held).check("p", copy_object(held))
     Transaction().extend(original).extend(original).check("p", held)
-    Transaction().get("p", "a").extend(Transaction().get("payer", "").check("p", 1)).check("p", held)
+    # Operation 1 of this transaction gets the same key, but is not the handle's get.
+    with pytest.raises(ValueError, match="another transaction"):
+        Transaction().get("p", "a").get("payer", "").put("payer", "", 0).extend(original).check("p", held)
     shifted = Transaction().get("p", "a").get("p", "b").extend(original).check("p", ReadHandle(1))
     with pytest.raises(ValueError, match="another transaction"):
         shifted.check("p", held)
