@@ -1,9 +1,12 @@
 #include "storage/log_purger.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tideline {
 
 void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_point now) {
-  if (round_ && now >= round_->removal_time && log.finish_purge()) {
+  if (round_ && now >= round_->removal_time && !awaits_archivers(log, stores, *round_, now) &&
+      log.finish_purge()) {
     purged_scopes_ = std::move(round_->scopes);
     round_.reset();
   }
@@ -24,7 +27,26 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_
   postponement_.reset();
   deletion_time_.reset();
   log.start_purge();
-  round_ = {std::move(scopes), now + grace_period_};
+  round_ = {std::move(scopes), now + grace_period_, now + kOutageGracePeriodCount * grace_period_};
+}
+
+bool LogPurger::awaits_archivers(const NodeLog& log, const StoreSet& stores, Round& round,
+                                 Clock::time_point now) {
+  const std::vector<ShardId> shards = stores.list_shards();
+  for (const auto& [shard, last_index] : archiver_positions_.list_indexes()) {
+    const bool has_replica = std::ranges::count(shards, shard) > 0;
+    if (has_replica && last_index > 0 && !log.is_epoch_before_purge(shard, last_index + 1)) continue;
+    if (has_replica && now < round.archiver_deadline) {
+      if (!std::exchange(round.has_warned, true))
+        spdlog::warn(
+            "a purge waits for up to an hour, because no archiver has saved the last epochs of shard {}",
+            shard);
+      return true;
+    }
+    // Later rounds do not wait for archivers that may never return.
+    archiver_positions_.remove_shard(shard);
+  }
+  return false;
 }
 
 bool LogPurger::awaits_absent_copy(const NodeLog& log, Clock::time_point now) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "storage/archiver_positions.h"
 #include "storage/log/node_log.h"
 #include "storage/store_set.h"
 
@@ -13,8 +14,9 @@ class LogPurger {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Followers and archivers have `grace_period` to read the last epochs before a purge.
-  explicit LogPurger(Clock::duration grace_period) : grace_period_(grace_period) {}
+  // Followers have `grace_period` to read the last epochs before a purge.
+  LogPurger(Clock::duration grace_period, ArchiverPositions& archiver_positions)
+      : grace_period_(grace_period), archiver_positions_(archiver_positions) {}
 
   // One thread calls it periodically. It does not block.
   void advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_point now);
@@ -26,6 +28,9 @@ class LogPurger {
     // The purges whose checkpoints were durable when it began.
     Scopes scopes;
     Clock::time_point removal_time;
+    // It waits for archivers until then.
+    Clock::time_point archiver_deadline;
+    bool has_warned = false;
   };
 
   // A round that is due, but has not started.
@@ -37,14 +42,18 @@ class LogPurger {
 
   // True while a copy lacks epochs that a round would remove, and does not advance.
   bool awaits_absent_copy(const NodeLog& log, Clock::time_point now);
+  // True while the archivers of a shard lack epochs that `round` would remove.
+  bool awaits_archivers(const NodeLog& log, const StoreSet& stores, Round& round, Clock::time_point now);
 
   // Under load, the log recycles the segments of a deleted replica by itself within this many grace periods.
   static constexpr int kDeletionGracePeriodCount = 20;
   // A round would force a node that is down to copy whole shards, and no purge is complete before that node
-  // has taken part. So a round waits for it for up to this many grace periods, which is an hour.
+  // has taken part. So a round waits for it for up to this many grace periods, which is an hour. It waits
+  // as long for archivers, because their archive would get a gap.
   static constexpr int kOutageGracePeriodCount = 240;
 
   const Clock::duration grace_period_;
+  ArchiverPositions& archiver_positions_;
   // Since then, the log has had epochs of deleted replicas.
   std::optional<Clock::time_point> deletion_time_;
   std::optional<Postponement> postponement_;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <set>
+
 #include "base/clock.h"
 #include "storage/log/node_log.h"
 #include "storage/store_set.h"
@@ -85,13 +87,32 @@ void ReplicaExporter::release_shard(ShardId shard) {
 }
 
 void ReplicaExporter::release_checkpoints(std::chrono::milliseconds timeout) {
+  if (context_.is_disk_space_low) release_obsolete_tables();
   const Time now = read_monotonic_clock();
   const std::lock_guard lock(mutex_);
-  for (auto& [shard, pins] : pins_) {
-    std::erase_if(pins, [&](const Pin& pin) {
-      return context_.is_disk_space_low || now - pin.last_read_time >= timeout;
+  for (auto& [shard, pins] : pins_)
+    std::erase_if(pins, [&](const Pin& pin) { return now - pin.last_read_time >= timeout; });
+}
+
+void ReplicaExporter::release_obsolete_tables() {
+  for (const ShardId shard : stores_.list_shards()) {
+    stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+      const std::lock_guard lock(mutex_);
+      std::set<uint64_t> table_ids;
+      store.get_durable_version()->visit_tables(
+          [&](const auto& table) { table_ids.insert(table->get_info().table_id); });
+      for (Pin& pin : pins_[shard])
+        std::erase_if(pin.tables, [&](const auto& entry) { return !table_ids.contains(entry.first); });
     });
   }
+}
+
+PurgeScope ReplicaExporter::get_purged_scope(ShardId shard) const {
+  PurgeScope scope;
+  stores_.visit_store(shard, [&](DiskShardStore& store, const StoreContext& /*context*/) {
+    scope = store.get_purged_scope();
+  });
+  return scope;
 }
 
 }  // namespace tideline

@@ -9,7 +9,9 @@
 #include <map>
 #include <mutex>
 
+#include "model/horizons.h"
 #include "ports/log.h"
+#include "storage/archiver_positions.h"
 
 namespace tideline {
 
@@ -30,9 +32,13 @@ class ReplicaExporter {
   // Returns the encoded manifest of the last checkpoint, and pins its tables. If that is before `min_index`,
   // it requests a checkpoint and returns an empty string.
   absl::StatusOr<std::string> open_checkpoint(ShardId shard, EpochIndex min_index);
+  // Returns the last purge that the replica has completed.
+  PurgeScope get_purged_scope(ShardId shard) const;
+  ArchiverPositions& get_archiver_positions() { return archiver_positions_; }
   // Fails with NotFound unless the table is pinned.
   absl::StatusOr<std::string> read_table(ShardId shard, uint64_t table_id, uint64_t offset, size_t max_bytes);
-  // Releases the checkpoints that have not been read for `timeout`, or all if the disk is short of space.
+  // Releases the checkpoints that have not been read for `timeout`. If the disk is short of space, it also
+  // releases the tables that take space only because they are pinned.
   void release_checkpoints(std::chrono::milliseconds timeout);
   // Releases those of a store that has been closed.
   void release_shard(ShardId shard);
@@ -45,11 +51,13 @@ class ReplicaExporter {
   };
 
   absl::StatusOr<std::string> pin_checkpoint(ShardId shard, DiskShardStore& store, EpochIndex min_index);
+  void release_obsolete_tables();
   std::shared_ptr<Table> find_table(ShardId shard, uint64_t table_id);
 
   StoreContext& context_;
   const StoreSet& stores_;
   const std::unique_ptr<NodeLog>& log_;
+  ArchiverPositions archiver_positions_;
   std::mutex mutex_;
   // Oldest first.
   std::map<ShardId, std::deque<Pin>> pins_;

@@ -178,7 +178,8 @@ StoreHooks ReplicaManager::make_store_hooks(ShardId shard) {
                         shard](EpochIndex first_index) { parts_.log->retain_epochs(shard, first_index); },
       .has_checkpoint = [this](ShardId child) { return has_checkpoint(child); },
       .start_fork =
-          [this](std::shared_ptr<const StoreFork> fork) {
+          [this, shard](std::shared_ptr<const StoreFork> fork) {
+            parts_.exporter.get_archiver_positions().add_child(shard, fork->child);
             pool_.post_task([this, fork = std::move(fork)] {
               forks_[fork->child] = fork;
               parts_.config.on_fork(fork->child);

@@ -59,6 +59,7 @@ NODE_CALLERS = {
     "/tideline.v1.Replica/OpenCheckpoint": READING_ADMINS,
     "/tideline.v1.Replica/ReadTable": READING_ADMINS,
     "/tideline.v1.Replica/AnnounceFeed": READING_ADMINS,
+    "/tideline.v1.Replica/ReportArchivedEpochs": READING_ADMINS,
     "/tideline.v1.Retention/GetRetention": ADMINS,
     "/tideline.v1.Retention/UpdateRetention": WRITING_ADMINS,
     "/tideline.v1.TopologyAdmin/GetTopology": ADMINS | NODE,

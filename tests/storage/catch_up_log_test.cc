@@ -1,3 +1,4 @@
+#include "storage/replica_exporter.h"
 #include "storage/test_node.h"
 
 namespace tideline {
@@ -195,6 +196,58 @@ TEST_F(CatchUpLogTest, APurgeDoesNotWaitForeverForAnAbsentCopy) {
   purge_shard();
   EXPECT_THAT(list_catch_up_files(), IsEmpty());
   EXPECT_FALSE(has_payload_in_log(payload));
+}
+
+class ArchiverPurgeTest : public CatchUpLogTest {
+ protected:
+  // Only a purge then removes epochs.
+  ArchiverPurgeTest() {
+    node_.config.options.log_retention_bytes = 128 * kMebibyte;
+    node_.reopen();
+  }
+
+  ArchiverPositions& get_positions() {
+    return node_.storage->get_replica_exporter().get_archiver_positions();
+  }
+
+  // The grace period is 0.5 s, so a purge waits for 2 minutes. An archiver has saved epoch 1 of 5.
+  void pause_archiver() {
+    node_.config.options.snapshot_timeout = std::chrono::seconds(1);
+    node_.reopen();
+    write_epochs(5);
+    get_positions().record_index(0, 1);
+  }
+
+  void expect_purge_to_wait() {
+    const auto return_time = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+    start_purge();
+    wait_until([&] { return advance_purge() || std::chrono::steady_clock::now() >= return_time; });
+    EXPECT_THAT(node_.read_log(0, 2), testing::Not(IsEmpty()));
+    wait_until([&] {
+      get_positions().record_index(0, last_index_);
+      return advance_purge();
+    });
+    EXPECT_FALSE(has_payload_in_log(make_payload(0, 2)));
+  }
+};
+
+TEST_F(ArchiverPurgeTest, APurgeKeepsTheEpochsOfAnAbsentArchiverUntilItReturns) {
+  pause_archiver();
+  expect_purge_to_wait();
+}
+
+TEST_F(ArchiverPurgeTest, ARestartedNodeStillWaitsForTheArchiver) {
+  pause_archiver();
+  wait_until([&] { return path_exists(node_.get_log_directory() / "archived-shards"); });
+  node_.reopen();
+  expect_purge_to_wait();
+}
+
+TEST_F(ArchiverPurgeTest, APurgeForgetsAnArchiverThatDoesNotReturn) {
+  write_epochs(5);
+  get_positions().record_index(0, 1);
+  purge_shard();
+  EXPECT_THAT(get_positions().list_indexes(), IsEmpty());
 }
 
 TEST_F(CatchUpLogTest, AStoreThatIsRebuiltFromPurgedEpochsIsPurgedFromTheLogAgain) {

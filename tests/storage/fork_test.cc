@@ -1,4 +1,5 @@
 // A split gives the child the parent's tables, and each store then drops the other's rows.
+#include "storage/replica_exporter.h"
 #include "storage/test_node.h"
 
 namespace tideline {
@@ -79,6 +80,14 @@ class SplitNode : public TestNode {
 };
 
 constexpr uint64_t kMaxHalfBytes = kPartitionCount * kValueBytes * 2 * 2 / 3;
+
+TEST(ForkTest, PurgesOfTheChildWaitForTheArchiversOfItsParent) {
+  SplitNode node;
+  ArchiverPositions& positions = node.storage->get_replica_exporter().get_archiver_positions();
+  positions.record_index(0, 1);
+  ASSERT_NE(node.fork_child(), nullptr);
+  EXPECT_TRUE(positions.list_indexes().contains(kChild));
+}
 
 TEST(ForkTest, ChildLinksTheTablesAndKeepsOnlyItsRows) {
   SplitNode node;

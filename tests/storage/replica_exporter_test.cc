@@ -55,5 +55,19 @@ TEST_F(ReplicaExporterTest, ReleasesTablesWhenTheDiskIsShortOfSpace) {
   expect_release();
 }
 
+TEST(ReplicaExporterSpaceTest, KeepsCurrentTablesWhenTheDiskIsShortOfSpace) {
+  TestNode node;
+  node.config.options.snapshot_timeout = std::chrono::hours(1);
+  node.reopen();
+  node.put_bytes("p", "item", "first");
+  node.save_checkpoint(1);
+  ReplicaExporter& exporter = node.storage->get_replica_exporter();
+  Manifest manifest;
+  ASSERT_TRUE(decode_manifest(exporter.open_checkpoint(0, 1).value(), manifest));
+  node.storage->set_disk_space_low(true);
+  exporter.release_checkpoints(std::chrono::hours(1));
+  EXPECT_TRUE(exporter.read_table(0, manifest.runs[kItemFamily].at(0).at(0).table_id, 0, SIZE_MAX).ok());
+}
+
 }  // namespace
 }  // namespace tideline

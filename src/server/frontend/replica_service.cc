@@ -50,6 +50,11 @@ class ReplicaService final : public v1::Replica::Service {
   grpc::Status OpenCheckpoint(grpc::ServerContext* context, const v1::OpenCheckpointRequest* request,
                               v1::OpenCheckpointResponse* response) override {
     return serve_call(*context, request->replica(), [&](ShardId shard) {
+      const PurgeScope previous_purge{request->previous_purge().write_clock(),
+                                      request->previous_purge().result_clock()};
+      // A pin would delay the end of the purge that the caller awaits.
+      if (request->has_previous_purge() && get_exporter().get_purged_scope(shard) <= previous_purge)
+        return absl::OkStatus();
       // A replica that is behind would write a useless checkpoint for each call.
       const absl::StatusOr<EpochExport> position = query_replica(*context, shard, EpochIdentity(), 0);
       if (!position.ok()) return position.status();
@@ -72,6 +77,23 @@ class ReplicaService final : public v1::Replica::Service {
                             v1::AnnounceFeedResponse* /*response*/) override {
     const grpc::Status status = authorizer_.check_reader(*context, CertificateRole::kAdmin, "").status;
     return status.ok() ? feed_directory_.add_server(*request) : status;
+  }
+
+  grpc::Status ReportArchivedEpochs(grpc::ServerContext* context,
+                                    const v1::ReportArchivedEpochsRequest* request,
+                                    v1::ReportArchivedEpochsResponse* /*response*/) override {
+    grpc::Status status = authorizer_.check_reader(*context, CertificateRole::kAdmin, "").status;
+    if (status.ok() && request->cluster_id() != runtime_.get_config().cluster_id)
+      status = {grpc::StatusCode::INVALID_ARGUMENT,
+                fmt::format("cluster_id is {:.64}, expected {}", request->cluster_id(),
+                            runtime_.get_config().cluster_id)};
+    if (status.ok()) status = check_serving(runtime_);
+    if (!status.ok()) return status;
+    for (const ShardId shard : runtime_.get_storage().list_shards()) {
+      if (const auto entry = request->last_indexes().find(shard); entry != request->last_indexes().end())
+        get_exporter().get_archiver_positions().record_index(shard, entry->second);
+    }
+    return status;
   }
 
  private:

@@ -297,6 +297,14 @@ void NodeLog::start_purge() {
   has_batch_.notify_one();
 }
 
+bool NodeLog::is_epoch_before_purge(ShardId shard, EpochIndex index) const {
+  const std::lock_guard lock(index_mutex_);
+  const auto log = index_.shards.find(shard);
+  const EpochLocation* location = log != index_.shards.end() ? log->second.find_location(index) : nullptr;
+  return purge_ && location != nullptr &&
+         (purge_->segment_number == 0 || index_.get_segment(*location).number < purge_->segment_number);
+}
+
 bool NodeLog::finish_purge() {
   std::unique_lock lock(index_mutex_);
   if (!purge_) return true;

@@ -115,6 +115,8 @@ class NodeLog {
   void start_retirement();
   // Starts to end the current segment, and recycles no file until the purge is finished.
   void start_purge();
+  // True if a purge has started, and finish_purge would remove the segment of this epoch.
+  bool is_epoch_before_purge(ShardId shard, EpochIndex index) const;
   // Starts to remove the segments up to that one, as far as checkpoints and followers permit. The caller
   // repeats it until it returns true, when no file has their bytes.
   bool finish_purge();
