@@ -13,6 +13,18 @@ class DamagedObjectError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The archive belongs to another cluster than the caller's.
+class ForeignArchiveError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// An object store has not answered, or has reported a temporary failure.
+class StoreOutageError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // No replica has served a request, but a later one may succeed.
 class UnavailableError : public std::runtime_error {
  public:

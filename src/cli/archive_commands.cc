@@ -2,6 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "archive/clock_text.h"
+#include "archive/format/base_checks.h"
+#include "archive/maintenance/failure_reports.h"
+#include "archive/maintenance/instant_age.h"
 #include "archive/maintenance/prune.h"
 #include "archive/maintenance/verify.h"
 #include "cli/archive_flags.h"
@@ -16,6 +19,9 @@ using archive::Catalog;
 using archive::ClockInterval;
 using archive::format_clock;
 
+// An alert must not wait long for its answer.
+constexpr Duration kStatusRetryTimeout = std::chrono::seconds(10);
+
 struct MaintenanceFlags {
   ArchiveFlags archive;
   bool prints_json = false;
@@ -29,8 +35,10 @@ struct ArchiveStatus {
   size_t shard_count = 0;
   std::vector<ClockInterval> intervals;
   std::vector<uint64_t> backup_clocks;
-  // Of the newest restorable instant.
+  // Of the newest restorable instant. None also if the clocks do not tell it.
   std::optional<Duration> age;
+  // Unreadable bases, and tasks of the archivers that keep failing.
+  std::vector<std::string> problems;
 };
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -41,12 +49,13 @@ void print_status_json(const ArchiveStatus& status) {
                {"shard_count", status.shard_count},
                {"age_seconds", status.age ? Json(to_seconds(*status.age)) : Json()},
                {"restorable", Json::array()},
-               {"backups", Json::array()}};
+               {"backups", Json::array()},
+               {"problems", status.problems}};
   for (const ClockInterval& interval : status.intervals)
     json["restorable"].push_back(
         {{"first", format_clock(interval.first_clock)}, {"last", format_clock(interval.last_clock)}});
   for (const uint64_t clock : status.backup_clocks) json["backups"].push_back(format_clock(clock));
-  fmt::print("{}\n", json.dump());
+  fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
 void print_status_text(const ArchiveStatus& status) {
@@ -60,25 +69,41 @@ void print_status_text(const ArchiveStatus& status) {
                format_clock(interval.last_clock));
     gap_start = interval.last_clock + 1;
   }
+  for (const std::string& problem : status.problems) fmt::print("problem     {}\n", problem);
   if (status.age) fmt::print("the newest restorable instant is {:.1f} s old\n", to_seconds(*status.age));
 }
 
 void run_status(const MaintenanceFlags& flags) {
-  const Archive archive(flags.archive.resolve_location());
+  const Archive archive(flags.archive.resolve_location({.retry_timeout = kStatusRetryTimeout}));
   // The time that the lists take must not count as the archive's age.
   const Duration start_time = read_wall_clock();
-  const Catalog catalog = Catalog::from_archive(archive);
+  Catalog catalog = Catalog::from_archive(archive);
   ArchiveStatus status{archive.get_cluster_id(), catalog.shards.size(), catalog.list_restorable_intervals(),
                        catalog.backup_clocks};
-  if (!status.intervals.empty())
-    status.age = std::max(start_time - Duration(status.intervals.back().last_clock), Duration(0));
+  if (!status.intervals.empty()) {
+    status.problems = mark_unreadable_bases(archive, catalog, status.intervals.back().last_clock);
+    status.intervals = catalog.list_restorable_intervals();
+  }
+  std::ranges::move(read_failure_reports(archive, start_time), std::back_inserter(status.problems));
+  if (!status.intervals.empty()) {
+    if (const auto time =
+            estimate_newest_time(catalog, status.intervals.back().last_clock, read_wall_clock()))
+      status.age = std::max(start_time - *time, Duration(0));
+  }
   flags.prints_json ? print_status_json(status) : print_status_text(status);
   std::fflush(stdout);
   // It throws if a restore without --at would.
-  catalog.select_newest_clock();
-  if (flags.max_age && status.age > flags.max_age)
+  if (const auto warning = select_newest_instant(archive, catalog).warning)
+    fmt::print(stderr, "{}\n", *warning);
+  if (!flags.max_age) return;
+  if (!status.age)
+    throw std::runtime_error(
+        "the age of the newest restorable instant is unknown, because the clocks of the cluster and of the "
+        "archive's storage are both ahead of this machine's");
+  if (status.age > flags.max_age)
     throw std::runtime_error("the newest restorable instant is older than " +
                              format_duration(*flags.max_age));
+  if (!status.problems.empty()) throw std::runtime_error(status.problems.front());
 }
 
 void run_verify(const MaintenanceFlags& flags) {
@@ -120,7 +145,7 @@ void add_archive_commands(CLI::App& app) {
   status.add_flag("--json", flags->prints_json, "Print one line of JSON");
   add_duration_option(
       status, "--max-age", [=](Duration value) { flags->max_age = value; },
-      "Also exit 1 if the newest instant is older than this");
+      "Also exit 1 if the newest instant is older than this, or if there is a problem");
   add_command("verify", "Read and check every object; exit 1 if one is damaged or missing", run_verify)
       .add_flag("--deep", flags->is_deep,
                 "Also replay the log between bases, in TMPDIR, and compare the rows");

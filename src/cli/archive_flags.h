@@ -21,8 +21,9 @@ struct ArchiveFlags {
     return url_option;
   }
 
-  archive::ArchiveLocation resolve_location() const {
-    return {url, key_file.empty() ? std::nullopt : std::optional(archive::read_key_file(key_file))};
+  archive::ArchiveLocation resolve_location(const archive::StoreOptions& store_options = {}) const {
+    return {url, key_file.empty() ? std::nullopt : std::optional(archive::read_key_file(key_file)),
+            store_options};
   }
 
   std::string url;

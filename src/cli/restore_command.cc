@@ -1,5 +1,6 @@
 // `tideline restore`.
 #include "archive/clock_text.h"
+#include "archive/format/base_checks.h"
 #include "archive/restore/restore.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
@@ -34,6 +35,12 @@ ClusterConfig read_target_config(const RestoreFlags& flags) {
   return config;
 }
 
+uint64_t select_default_clock(const archive::Archive& archive, const archive::Catalog& catalog) {
+  const archive::NewestInstant instant = select_newest_instant(archive, catalog);
+  if (instant.warning) fmt::print(stderr, "{}\n", *instant.warning);
+  return instant.clock;
+}
+
 void run_restore(const RestoreFlags& flags) {
   if (flags.config_file.empty() && flags.cluster_directory.empty())
     throw std::runtime_error("no new cluster is given; pass --dir, or --config and --node");
@@ -44,7 +51,7 @@ void run_restore(const RestoreFlags& flags) {
   const std::optional<uint64_t> id_clock = archive::parse_cluster_id_clock(config ? config->cluster_id : "");
   const uint64_t clock = flags.instant ? archive::parse_instant(*flags.instant, archive.get_cluster_id())
                          : id_clock    ? *id_clock
-                                       : catalog.select_newest_clock();
+                                       : select_default_clock(archive, catalog);
 
   if (config) {
     restore_nodes(archive, catalog, clock, *config, find_nodes(*config, flags.node_names));

@@ -8,14 +8,11 @@
 #include "model/residency.h"
 
 namespace tideline {
-namespace {
 
 std::string_view get_topology_partition() {
   static const std::string partition = fmt::format("{:_<{}}", "tideline/topology", kMaxPartitionBytes + 1);
   return partition;
 }
-
-}  // namespace
 
 TopologyUpdate::TopologyUpdate(std::string cluster_id, Topology known_topology, Change change,
                                uint64_t unique_id)

@@ -12,6 +12,9 @@
 
 namespace tideline {
 
+// Returns the system partition whose item for each cluster id has the topology of that cluster.
+std::string_view get_topology_partition();
+
 // The caller sends make_transaction and passes the final answer to handle_answer, until that returns a
 // result. A send without an answer counts as Outcome::kUnknown.
 class TopologyUpdate {

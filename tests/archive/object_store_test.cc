@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include "archive/archive_error.h"
 #include "archive/tasks.h"
 #include "support/temporary_directory.h"
 
@@ -40,6 +43,8 @@ TEST_F(ObjectStoreTest, WritesReplacesAndRemovesAnObject) {
   EXPECT_TRUE(store->read_object("a/name") == large_value);
   EXPECT_EQ(store->find_object("a/name").value().size, large_value.size());
   EXPECT_FALSE(store->find_object("a/nam"));
+  EXPECT_TRUE(store->is_readable("a/name"));
+  EXPECT_FALSE(store->is_readable("a/nam"));
   store->remove_object("a/name");
   store->remove_object("a/name");
   EXPECT_FALSE(store->find_object("a/name"));
@@ -61,6 +66,45 @@ TEST_F(ObjectStoreTest, ListsMoreThanOnePage) {
     store->write_object(names[index], "x");
   });
   EXPECT_EQ(list_names("a/", "a/0/0"), names);
+}
+
+TEST(DirectoryStoreTest, AnAbsentVolumeIsNotAnEmptyStore) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "store";
+  const std::unique_ptr<ObjectStore> store = open_directory_store(path);
+  store->write_object("marker", "x");
+  store->require_object("marker");
+  rename(path, directory.get_path() / "volume");
+  for (const bool has_mount_point : {false, true}) {
+    if (has_mount_point) create_directory(path);
+    EXPECT_THROW(store->write_object("a/name", "x"), StoreOutageError);
+    EXPECT_THROW(store->list_objects("a/"), StoreOutageError);
+    EXPECT_THROW(store->read_object("a/name"), StoreOutageError);
+    EXPECT_THROW(store->remove_object("a/name"), StoreOutageError);
+    EXPECT_TRUE(has_mount_point ? is_empty(path) : !exists(path));
+  }
+}
+
+TEST(DirectoryStoreTest, ObjectsAreSharedOnlyWithAGroupThatMayWriteToTheDirectory) {
+  using std::filesystem::perms;
+  for (const auto& [directory_mode, object_mode] : {std::pair(0755, 0600), std::pair(0775, 0660)}) {
+    const TemporaryDirectory directory;
+    permissions(directory.get_path(), perms(directory_mode));
+    open_directory_store(directory.get_path())->write_object("a/name", "x");
+    EXPECT_EQ(status(directory.get_path() / "a/name").permissions(), perms(object_mode));
+  }
+}
+
+TEST(DirectoryStoreTest, WhatRootWritesBelongsToTheOwnerOfTheStore) {
+  constexpr uid_t kOwner = 65534;
+  const TemporaryDirectory directory;
+  if (chown(directory.get_path().c_str(), kOwner, kOwner) != 0) GTEST_SKIP() << "it needs root";
+  open_directory_store(directory.get_path())->write_object("a/b/name", "x");
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
+    struct stat status {};
+    ASSERT_EQ(stat(entry.path().c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, kOwner) << entry.path();
+  }
 }
 
 TEST(ObjectStoreUrlTest, RefusesMalformedUrls) {

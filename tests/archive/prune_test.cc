@@ -3,7 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "archive/format/catalog.h"
+#include "archive/format/base_checks.h"
+#include "archive/maintenance/instant_age.h"
 #include "support/temporary_directory.h"
 
 namespace tideline::archive {
@@ -13,19 +14,37 @@ using testing::ElementsAre;
 using testing::SizeIs;
 using namespace std::chrono_literals;
 
+// An idle shard logs this many epochs in 10 hours.
+constexpr EpochIndex kEpochCount = 360'000;
+
 // One shard with bases that are 30, 20 and 10 hours old. Base N names the tables N and N + 1.
 class PruneTest : public testing::Test {
  protected:
   PruneTest() {
     for (uint64_t id = 1; id <= 4; ++id) archive.write_payload(format_table_name(make_table(id)), "");
     for (int number = 1; number <= 3; ++number) {
-      const EpochIndex index = uint64_t{10} * number;
-      BaseObject base{{0, index, get_clock(40h - number * 10h)}, "node", {.index = index}};
-      base.manifest.runs[kItemFamily] = {{make_table(number)}, {make_table(number + 1)}};
-      base.manifest.samples[kItemFamily].resize(2);
-      archive.write_base(base);
-      archive.write_log({.name = {0, index + 1, index + 10, get_clock(30h - number * 10h)}});
+      write_base(number);
+      const EpochIndex index = kEpochCount * number;
+      archive.write_log({.name = {0, index + 1, index + kEpochCount, get_clock(30h - number * 10h)}});
     }
+  }
+
+  void write_base(int number, const PurgeScope& purged_scope = {}) {
+    const EpochIndex index = kEpochCount * number;
+    BaseObject base{
+        {0, index, get_clock(40h - number * 10h)}, "node", {.index = index, .purged_scope = purged_scope}};
+    base.manifest.runs[kItemFamily] = {{make_table(number)}, {make_table(number + 1)}};
+    base.manifest.samples[kItemFamily].resize(2);
+    archive.write_base(base);
+  }
+
+  // Adds an object of 50 epochs after the last one, which the store dates at `write_delay` after start_time.
+  void append_log(uint64_t resolved_clock, Duration write_delay) {
+    const EpochIndex index = archive.list_logs(0).back().last_index;
+    const LogName name{0, index + 1, index + 50, resolved_clock};
+    archive.write_log({.name = name});
+    last_write_time(directory.get_path() / name.format_name(),
+                    std::filesystem::file_time_type::clock::now() + write_delay);
   }
 
   static TableInfo make_table(uint64_t id) {
@@ -35,8 +54,8 @@ class PruneTest : public testing::Test {
   std::filesystem::path get_table_file(uint64_t id) const {
     return directory.get_path() / format_table_name(make_table(id));
   }
-  void prune_after(Duration delay, Duration keep_period) {
-    prune_archive(archive, {keep_period, start_time + delay});
+  PruneResult prune_after(Duration delay, Duration keep_period) {
+    return prune_archive(archive, {keep_period, start_time + delay});
   }
 
   const Duration start_time = read_wall_clock();
@@ -96,7 +115,8 @@ TEST_F(PruneTest, KeepsAnUnusedTableThatAnUploadHasWrittenAgain) {
 
 TEST_F(PruneTest, RestartsTheDayOfATableThatABaseHasNamedMeanwhile) {
   prune_after(100h, 15h);
-  BaseObject base{{0, 15, get_clock(25h)}, "node", {.index = 15}};
+  constexpr EpochIndex kIndex = kEpochCount * 3 / 2;
+  BaseObject base{{0, kIndex, get_clock(25h)}, "node", {.index = kIndex}};
   base.manifest.runs[kItemFamily] = {{make_table(1)}};
   base.manifest.samples[kItemFamily].resize(1);
   archive.write_base(base);
@@ -112,11 +132,106 @@ TEST_F(PruneTest, DeletesNoInstantBecauseOfAWrongDate) {
   EXPECT_THAT(archive.list_bases(0), SizeIs(3));
 }
 
+TEST_F(PruneTest, DeletesNoInstantAfterTheClustersClockHasJumped) {
+  append_log(get_clock(-720h), 0h);
+  prune_after(0h, 40h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+}
+
+TEST_F(PruneTest, DeletesNoInstantAfterAllClocksHaveJumped) {
+  append_log(get_clock(-720h), 720h);
+  prune_after(720h, 40h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+}
+
+TEST_F(PruneTest, ContinuesWhileTheClustersClockWaitsForRealTime) {
+  append_log(get_clock(-720h), 0h);
+  const LogName name{0, 4 * kEpochCount + 51, 5 * kEpochCount, get_clock(-720h) + 1};
+  archive.write_log({.name = name});
+  last_write_time(directory.get_path() / name.format_name(),
+                  std::filesystem::file_time_type::clock::now() + 10h);
+  prune_after(10h, 25h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(2));
+}
+
+TEST_F(PruneTest, AListOfUnusedTablesFromTheFutureDelaysNoDeletion) {
+  archive.write_payload(format_clock_name(kUnusedPrefix, get_clock(-720h)),
+                        encode(std::vector<std::string>()));
+  prune_after(100h, 15h);
+  prune_after(124h, 1000h);
+  EXPECT_FALSE(exists(get_table_file(1)));
+}
+
+TEST_F(PruneTest, TheAgeOfAClockInTheFutureIsThatOfItsObject) {
+  append_log(get_clock(-24h), -1h);
+  const auto estimate_newest = [&] {
+    const Catalog catalog = Catalog::from_archive(archive);
+    return estimate_newest_time(catalog, catalog.select_newest_clock(), start_time);
+  };
+  EXPECT_LT(estimate_newest().value(), start_time - 30min);
+  append_log(get_clock(-24h) + 1, 24h);
+  EXPECT_EQ(estimate_newest(), std::nullopt);
+}
+
+TEST_F(PruneTest, DeletesOldInstantsAlthoughTheArchiveTakesNoObject) {
+  archive.write_payload(format_table_name(make_table(9)), "");
+  // The list of unused tables cannot be written below this name.
+  std::filesystem::create_symlink("missing", directory.get_path() / "unused");
+  EXPECT_THROW(prune_after(0h, 15h), std::runtime_error);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(2));
+  EXPECT_THAT(archive.list_logs(0), SizeIs(2));
+}
+
+TEST_F(PruneTest, KeepsAnOlderBaseInPlaceOfOneThatLacksATable) {
+  remove(get_table_file(3));
+  prune_after(0h, 15h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+  Catalog catalog = Catalog::from_archive(archive);
+  EXPECT_EQ(select_readable_bases(archive, catalog, get_clock(0h))[0].base.index, kEpochCount);
+}
+
+TEST_F(PruneTest, DeletesTheTablesFromBeforeAPurgeWithTheirLastBase) {
+  write_base(3, {.write_clock = get_clock(12h)});
+  EXPECT_EQ(prune_after(0h, 15h).erasure_delay, 5h);
+  EXPECT_THAT(archive.list_tables(), SizeIs(4));
+  prune_after(0h, 9h);
+  EXPECT_THAT(archive.list_tables(), SizeIs(2));
+  EXPECT_TRUE(exists(get_table_file(3)) && exists(get_table_file(4)));
+}
+
 TEST_F(PruneTest, DeletesNoTableWhileABaseIsUnreadable) {
   prune_after(100h, 15h);
   archive.get_store().write_object(archive.list_bases(0).back().format_name(), "damaged");
   EXPECT_THROW(prune_after(200h, 1000h), std::runtime_error);
   EXPECT_THAT(archive.list_tables(), SizeIs(4));
+}
+
+TEST_F(PruneTest, DeletesADamagedOldBase) {
+  archive.get_store().write_object(archive.list_bases(0).front().format_name(), "damaged");
+  prune_after(0h, 15h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(2));
+}
+
+TEST_F(PruneTest, ADamagedListOfUnusedTablesOnlyRestartsTheirDay) {
+  prune_after(100h, 15h);
+  archive.get_store().write_object(
+      format_clock_name(kUnusedPrefix, archive.list_clocks(kUnusedPrefix).back()), "damaged");
+  prune_after(124h, 1000h);
+  EXPECT_TRUE(exists(get_table_file(1)));
+  prune_after(148h, 1000h);
+  EXPECT_FALSE(exists(get_table_file(1)));
+}
+
+TEST_F(PruneTest, TheNewestInstantPrecedesAGapOnlyIfItsWriterKnewOfIt) {
+  LogObject log{.name = {0, 5 * kEpochCount, 5 * kEpochCount, get_clock(-1h)}, .follows_gap = true};
+  log.epochs.push_back({log.name.first_index, 1, std::make_shared<const std::string>()});
+  archive.write_log(log);
+  const NewestInstant instant = select_newest_instant(archive, Catalog::from_archive(archive));
+  EXPECT_EQ(instant.clock, get_clock(0h));
+  EXPECT_TRUE(instant.warning);
+  log.follows_gap = false;
+  archive.write_log(log);
+  EXPECT_THROW(select_newest_instant(archive, Catalog::from_archive(archive)), std::runtime_error);
 }
 
 TEST_F(PruneTest, LeavesOtherFilesAlone) {

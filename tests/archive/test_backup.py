@@ -106,6 +106,41 @@ def test_nodes_that_are_restored_separately_must_agree_on_the_instant(history, t
         cluster.run_command("compare-replicas")
 
 
+def test_two_restores_of_one_instant_get_different_ids(history, tmp_path):
+    config = tmp_path / "cluster.toml"
+    run_tideline("restore", "--from", history[0], "--dir", tmp_path / "template")
+    config.write_text((tmp_path / "template/cluster.toml").read_text())
+    arguments = ["restore", "--from", history[0], "--config", config, "--node=tokyo-1"]
+    errors = [run_tideline(*arguments, expected_status=1) for _ in range(2)]
+    assert len({re.search(r'set cluster_id = "(.*)"', error)[1] for error in errors}) == 2
+
+
+@pytest.mark.parametrize("shard_count", [10, 7])
+def test_refuses_the_id_of_any_earlier_cluster_with_the_data(history, tmp_path, shard_count):
+    with run_restored_cluster(tmp_path, history[0], shard_count=shard_count) as cluster:
+        cluster.run_command("backup", "--to", tmp_path / "second")
+        config_text = (cluster.directory / "cluster.toml").read_text()
+    first_id = read_status(history[0])["cluster_id"]
+    config = tmp_path / "cluster.toml"
+    config.write_text(re.sub(r"cluster_id = .*", f'cluster_id = "{first_id}"', config_text))
+    nodes = [f"--node={site}-1" for site in SITES]
+    arguments = ["restore", "--from", tmp_path / "second", "--config", config, *nodes]
+    assert "is that of an earlier cluster" in run_tideline(*arguments, expected_status=1)
+
+
+def test_restores_from_an_older_base_if_a_table_is_damaged(history, tmp_path):
+    url = shutil.copytree(history[0], tmp_path / "archive")
+    newest_table = max((url / "table").iterdir(), key=lambda path: path.stat().st_mtime_ns)
+    newest_table.write_bytes(newest_table.read_bytes()[::-1])
+    with run_restored_cluster(tmp_path, url) as cluster, connect_client(cluster) as client:
+        assert read_snapshot(client)[1] == history[1][2][1]
+    newest_table.unlink()
+    assert newest_table.name in run_tideline("archive", "status", url, "--max-age=1h", expected_status=1)
+    report = run_tideline("archive", "verify", url, expected_status=1)
+    (url / re.search(r'"(base/.*)" needs a damaged or missing table', report)[1]).unlink()
+    run_tideline("archive", "verify", url)
+
+
 def test_status_checks_the_age(history):
     run_tideline("archive", "status", history[0], "--max-age=1h")
     assert "older than 1ms" in run_tideline(

@@ -63,7 +63,8 @@ def test_does_not_fall_back_to_an_older_backup_silently(url, key_option):
 
 
 def test_refuses_an_object_under_another_name(url, key_option):
-    shutil.copy(max(url.glob("base/0001/*")), max(url.glob("base/0002/*")))
+    for path in url.glob("base/0002/*"):
+        shutil.copy(max(url.glob("base/0001/*")), path)
     assert 'it was written as "base/0001/' in get_restore_error(url, key_option)
 
 

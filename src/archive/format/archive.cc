@@ -15,7 +15,13 @@ template <typename Name>
 std::vector<Name> parse_names(const std::vector<ObjectInfo>& objects) {
   std::vector<Name> names;
   for (const ObjectInfo& object : objects) {
-    if (const std::optional<Name> name = Name::parse_name(object.name)) names.push_back(*name);
+    std::optional<Name> name = Name::parse_name(object.name);
+    if (!name) continue;
+    if constexpr (!std::is_same_v<Name, SplitName>) {
+      name->modification_time = object.modification_time;
+      name->is_unreadable = object.is_offline;
+    }
+    names.push_back(*name);
   }
   return names;
 }
@@ -23,39 +29,72 @@ std::vector<Name> parse_names(const std::vector<ObjectInfo>& objects) {
 }  // namespace
 
 Archive::Archive(const ArchiveLocation& location)
-    : location_(location), store_(open_object_store(location.url)) {
-  if (!load_cluster()) throw_error("{} holds no archive", location.url);
+    : location_(location), store_(open_object_store(location.url, location.store_options)) {
+  std::optional<ClusterObject> cluster = read_cluster();
+  if (!cluster) throw_error("{} holds no archive", location.url);
+  cluster_id_ = std::move(cluster->cluster_id);
+  shard_map_ = std::move(cluster->shard_map);
+  store_->require_object(kClusterName);
+  is_open_ = true;
 }
+
+Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology,
+                 IfMissing if_missing)
+    : location_(location),
+      store_(open_object_store(location.url, location.store_options)),
+      cluster_id_(cluster_id),
+      shard_map_(ShardMap::from_topology(topology)),
+      if_missing_(if_missing) {}
 
 Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology)
-    : location_(location), store_(open_object_store(location.url)), cluster_id_(cluster_id) {
-  const ShardMap shard_map = ShardMap::from_topology(topology);
-  if (!load_cluster()) {
-    write_payload(kClusterName, encode(shard_map));
-    load_cluster();
-  }
-  if (cluster_id_ != cluster_id)
-    throw_error("{} belongs to cluster {:?}, not {:?}; each cluster needs its own", location.url, cluster_id_,
-                cluster_id);
-  if (shard_map_ != shard_map)
-    throw_error("{} belongs to a cluster with the same id, but other shards or prefixes", location.url);
+    : Archive(location, cluster_id, topology, IfMissing::kCreate) {
+  open_archive();
 }
 
-bool Archive::load_cluster() {
+void Archive::open_archive() const {
+  if (is_open_) return;
+  std::optional<ClusterObject> cluster = read_cluster();
+  if (!cluster && if_missing_ == IfMissing::kCreate) {
+    store_->write_object(kClusterName,
+                         seal_object(kClusterName, {cluster_id_, encode(shard_map_)}, location_.key));
+    cluster = read_cluster();
+  }
+  if (!cluster)
+    throw_error<StoreOutageError>(
+        "{} no longer holds the archive; mount its volume, or start a new archive there with `tideline "
+        "backup`",
+        location_.url);
+  if (cluster->cluster_id != cluster_id_)
+    throw_error<ForeignArchiveError>("{} belongs to cluster {:?}, not {:?}; each cluster needs its own",
+                                     location_.url, cluster->cluster_id, cluster_id_);
+  if (cluster->shard_map != shard_map_)
+    throw_error<ForeignArchiveError>("{} belongs to a cluster with the same id, but other shards or prefixes",
+                                     location_.url);
+  store_->require_object(kClusterName);
+  is_open_ = true;
+}
+
+ObjectStore& Archive::get_store() const {
+  open_archive();
+  return *store_;
+}
+
+std::optional<Archive::ClusterObject> Archive::read_cluster() const {
   // The list comes first, because another process may be creating the archive.
-  const bool has_bases = !list_bases(0).empty();
+  const bool has_bases =
+      !parse_names<BaseName>(store_->list_objects(format_shard_prefix(kBasePrefix, 0))).empty();
   std::optional<std::string> bytes = store_->read_object(kClusterName);
   if (!bytes && has_bases)
     throw_error<DamagedObjectError>("the archive is incomplete: its object {:?} is missing", kClusterName);
-  if (!bytes) return false;
+  if (!bytes) return std::nullopt;
   const OpenedObject object = open_object(kClusterName, std::move(*bytes), location_.key);
-  cluster_id_ = object.cluster_id;
-  check_payload(decode(object.payload, shard_map_) && shard_map_.shard_count > 0, kClusterName);
-  return true;
+  ClusterObject cluster{object.cluster_id};
+  check_payload(decode(object.payload, cluster.shard_map) && cluster.shard_map.shard_count > 0, kClusterName);
+  return cluster;
 }
 
 std::string Archive::read_payload(const std::string& name) const {
-  std::optional<std::string> bytes = store_->read_object(name);
+  std::optional<std::string> bytes = get_store().read_object(name);
   if (!bytes) throw_error<DamagedObjectError>("the archive is incomplete: its object {:?} is missing", name);
   OpenedObject object = open_object(name, std::move(*bytes), location_.key);
   if (object.cluster_id != cluster_id_)
@@ -64,16 +103,24 @@ std::string Archive::read_payload(const std::string& name) const {
   return std::move(object.payload);
 }
 
+std::optional<std::string> Archive::find_payload(const std::string& name) const {
+  try {
+    return read_payload(name);
+  } catch (const DamagedObjectError&) {
+    return std::nullopt;
+  }
+}
+
 void Archive::write_payload(const std::string& name, std::string payload) {
   const std::string bytes = seal_object(name, {cluster_id_, std::move(payload)}, location_.key);
-  store_->write_object(name, bytes);
+  get_store().write_object(name, bytes);
   written_bytes_ += bytes.size();
 }
 
 std::vector<LogName> Archive::list_logs(ShardId shard, EpochIndex min_last_index) const {
   // No first_index is 0, so this name precedes all others with that last_index.
   const std::string start_after = LogName{shard, 0, min_last_index}.format_name();
-  return parse_names<LogName>(store_->list_objects(format_shard_prefix(kLogPrefix, shard), start_after));
+  return parse_names<LogName>(get_store().list_objects(format_shard_prefix(kLogPrefix, shard), start_after));
 }
 
 std::optional<LogName> Archive::find_last_log(ShardId shard) const {
@@ -106,7 +153,7 @@ void Archive::write_log(const LogObject& log) {
 }
 
 std::vector<BaseName> Archive::list_bases(ShardId shard) const {
-  return parse_names<BaseName>(store_->list_objects(format_shard_prefix(kBasePrefix, shard)));
+  return parse_names<BaseName>(get_store().list_objects(format_shard_prefix(kBasePrefix, shard)));
 }
 
 BaseObject Archive::read_base(const BaseName& name) const {
@@ -133,7 +180,7 @@ void Archive::write_base(const BaseObject& base) {
 }
 
 std::vector<SplitName> Archive::list_splits() const {
-  return parse_names<SplitName>(store_->list_objects(kSplitPrefix));
+  return parse_names<SplitName>(get_store().list_objects(kSplitPrefix));
 }
 
 void Archive::write_split(const SplitName& split) {
@@ -149,16 +196,19 @@ size_t Archive::count_shards() const {
 }
 
 std::vector<ObjectInfo> Archive::list_tables() const {
-  std::vector<ObjectInfo> tables = store_->list_objects(kTablePrefix);
+  std::vector<ObjectInfo> tables = get_store().list_objects(kTablePrefix);
   std::erase_if(tables, [](const ObjectInfo& object) { return !is_table_name(object.name); });
   return tables;
 }
 
 std::optional<ObjectInfo> Archive::find_table(const TableInfo& table) const {
-  const std::string name = format_table_name(table);
-  const std::optional<ObjectInfo> object = store_->find_object(name);
-  const size_t trailer_size = seal_object(name, {cluster_id_, ""}, location_.key).size();
-  return object && object->size == table.size + trailer_size ? object : std::nullopt;
+  const std::optional<ObjectInfo> object = get_store().find_object(format_table_name(table));
+  return object && is_usable_table(*object, table) ? object : std::nullopt;
+}
+
+bool Archive::is_usable_table(const ObjectInfo& object, const TableInfo& table) const {
+  const size_t trailer_size = seal_object(object.name, {cluster_id_, ""}, location_.key).size();
+  return !object.is_offline && object.size == table.size + trailer_size;
 }
 
 std::string Archive::read_table(const TableInfo& table) const {
@@ -170,7 +220,7 @@ std::string Archive::read_table(const TableInfo& table) const {
 
 std::vector<uint64_t> Archive::list_clocks(const std::string& prefix) const {
   std::vector<uint64_t> clocks;
-  for (const ObjectInfo& object : store_->list_objects(prefix)) {
+  for (const ObjectInfo& object : get_store().list_objects(prefix)) {
     if (const std::optional<uint64_t> clock = parse_clock_name(prefix, object.name)) clocks.push_back(*clock);
   }
   return clocks;

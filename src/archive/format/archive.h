@@ -14,20 +14,30 @@ namespace tideline::archive {
 struct ArchiveLocation {
   std::string url;
   std::optional<EncryptionKey> key;
+  StoreOptions store_options;
 };
 
 // Thread-safe. A read throws DamagedObjectError unless the object exists, is intact and is of this cluster.
 class Archive {
  public:
+  enum class IfMissing : uint8_t { kCreate, kFail };
+
   // Opens an existing archive.
   explicit Archive(const ArchiveLocation& location);
   // Creates the archive unless it exists. Refuses that of another cluster.
   Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology);
+  // Does no I/O. Every access calls open_archive first.
+  Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology,
+          IfMissing if_missing);
+
+  // Does nothing once it has succeeded. Throws ForeignArchiveError for the archive of another cluster.
+  void open_archive() const;
+  bool is_open() const { return is_open_; }
 
   const ArchiveLocation& get_location() const { return location_; }
   const std::string& get_cluster_id() const { return cluster_id_; }
   const ShardMap& get_shard_map() const { return shard_map_; }
-  ObjectStore& get_store() const { return *store_; }
+  ObjectStore& get_store() const;
   // Counts the writes of this instance.
   uint64_t get_written_bytes() const { return written_bytes_; }
 
@@ -53,24 +63,35 @@ class Archive {
   size_t count_shards() const;
 
   std::vector<ObjectInfo> list_tables() const;
-  // Returns none unless the table's object exists and has the right size.
+  // Returns none unless the table's object exists, has the right size and is online.
   std::optional<ObjectInfo> find_table(const TableInfo& table) const;
+  // True if `object` has the size of `table`, and is online.
+  bool is_usable_table(const ObjectInfo& object, const TableInfo& table) const;
   std::string read_table(const TableInfo& table) const;
 
   // `prefix` is kBackupPrefix or kUnusedPrefix. The result is ascending.
   std::vector<uint64_t> list_clocks(const std::string& prefix) const;
 
   std::string read_payload(const std::string& name) const;
+  // Returns none where read_payload would throw DamagedObjectError.
+  std::optional<std::string> find_payload(const std::string& name) const;
   void write_payload(const std::string& name, std::string payload);
 
  private:
-  // Returns false if there is no archive at the location.
-  bool load_cluster();
+  struct ClusterObject {
+    std::string cluster_id;
+    ShardMap shard_map;
+  };
+
+  // Returns none if there is no archive at the location.
+  std::optional<ClusterObject> read_cluster() const;
 
   const ArchiveLocation location_;
   const std::unique_ptr<ObjectStore> store_;
   std::string cluster_id_;
   ShardMap shard_map_;
+  const IfMissing if_missing_ = IfMissing::kFail;
+  mutable std::atomic<bool> is_open_ = false;
   std::atomic<uint64_t> written_bytes_ = 0;
   std::mutex split_mutex_;
   // Indexed by the child.

@@ -31,6 +31,7 @@ std::string describe_missing_objects(const ShardCatalog& shard, uint64_t clock) 
   if (later_base == shard.bases.begin())
     return shard.bases.empty() ? "has no base" : "has no base before that instant";
   const BaseName& base = *std::prev(later_base);
+  if (base.is_unreadable) return "has no readable base with a log that reaches it";
   EpochIndex last_index = base.index;
   for (const LogName& range : shard.log_ranges) {
     if (range.first_index > last_index + 1)
@@ -51,6 +52,7 @@ std::string suggest_instant(const std::vector<ClockInterval>& intervals, uint64_
 }  // namespace
 
 std::vector<LogName> merge_logs(std::vector<LogName> logs) {
+  std::erase_if(logs, [](const LogName& log) { return log.is_unreadable; });
   std::ranges::sort(logs, {}, &LogName::first_index);
   std::vector<LogName> ranges;
   for (const LogName& log : logs) {
@@ -62,6 +64,7 @@ std::vector<LogName> merge_logs(std::vector<LogName> logs) {
 }
 
 uint64_t ShardCatalog::find_resolved_clock(const BaseName& base) const {
+  if (base.is_unreadable) return 0;
   const auto range = std::ranges::upper_bound(log_ranges, base.index, {}, &LogName::last_index);
   return range != log_ranges.end() && range->first_index <= base.index + 1 ? range->resolved_clock : 0;
 }
@@ -144,6 +147,10 @@ std::vector<RestoreSource> Catalog::select_bases(uint64_t clock) const {
     sources.push_back({shard, *base});
   }
   return sources;
+}
+
+void Catalog::mark_unreadable(const BaseName& name) {
+  for (BaseName& base : shards[name.shard].bases) base.is_unreadable |= base.index == name.index;
 }
 
 void Catalog::check_splits(const Ownership& ownership, uint64_t clock) const {

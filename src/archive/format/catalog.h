@@ -14,8 +14,8 @@ struct ClockInterval {
   bool operator==(const ClockInterval&) const = default;
 };
 
-// Joins log objects that overlap or adjoin. Each result has the highest resolved_clock of its objects, and
-// a gap separates it from the next.
+// Joins the readable log objects that overlap or adjoin. Each result has the highest resolved_clock of its
+// objects, and a gap separates it from the next.
 std::vector<LogName> merge_logs(std::vector<LogName> logs);
 
 struct ShardCatalog {
@@ -55,6 +55,8 @@ struct Catalog {
   // Returns the newest restorable clock. Throws if there is none, or if the archive shows that objects of a
   // newer one are missing.
   uint64_t select_newest_clock() const;
+  // Makes the other methods fall back to an older base.
+  void mark_unreadable(const BaseName& name);
   // Throws if a split of `ownership` below `clock` is missing, so that a restore would lose the child's rows.
   void check_splits(const Ownership& ownership, uint64_t clock) const;
 

@@ -20,6 +20,8 @@ constexpr char kTablePrefix[] = "table/";
 constexpr char kBackupPrefix[] = "backup/";
 // Followed by the time of a prune. The payload lists the tables that no base named then.
 constexpr char kUnusedPrefix[] = "unused/";
+// Followed by the name of a task that an archiver cannot complete. The payload describes the failure.
+constexpr char kFailurePrefix[] = "failure/";
 
 // The payload of kClusterName: how the cluster mapped partitions to shards when it was created.
 struct ShardMap {
@@ -52,6 +54,9 @@ struct LogName {
   EpochIndex last_index = 0;
   // The shard's resolved clock after the last epoch.
   uint64_t resolved_clock = 0;
+  // These two are from the ObjectInfo of a list.
+  Duration modification_time{0};
+  bool is_unreadable = false;
 };
 
 struct LogObject {
@@ -73,6 +78,10 @@ struct BaseName {
   // The logged clock at `index`, or that of the last split if it is higher. No row of the base has a higher
   // one.
   uint64_t clock = 0;
+  // From the ObjectInfo of a list.
+  Duration modification_time{0};
+  // It is offline, or a reader has found that it or one of its tables is damaged or missing.
+  bool is_unreadable = false;
 };
 
 struct BaseObject {

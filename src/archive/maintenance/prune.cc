@@ -6,12 +6,23 @@
 
 #include "archive/archive_error.h"
 #include "archive/backup/base_upload.h"
-#include "archive/format/catalog.h"
+#include "archive/format/base_checks.h"
+#include "archive/maintenance/instant_age.h"
 #include "archive/progress.h"
 #include "archive/tasks.h"
 
 namespace tideline::archive {
 namespace {
+
+// The objects that only instants before the kept period need.
+struct OldObjects {
+  std::vector<std::string> backups;
+  std::vector<std::string> bases;
+  std::vector<std::string> logs;
+  // Set if one of `bases` precedes a purge that the kept bases have had. It is the time at which the last of
+  // those was written. Earlier tables may have erased values.
+  std::optional<Duration> purge_time;
+};
 
 class Pruner {
  public:
@@ -19,17 +30,30 @@ class Pruner {
 
   PruneResult run_prune() {
     // The first review records that the tables of the old bases were in use until now.
-    review_tables(options_.now - Duration(1));
-    if (remove_old_instants()) review_tables(options_.now);
+    const std::optional<TableReview> review = review_tables(options_.now - Duration(1));
+    const bool is_recorded = try_record_review(review);
+    const bool has_removed_base = remove_old_instants();
     std::vector<std::string> temporary_names;
     for (const ObjectInfo& object : archive_.get_store().list_objects(kTemporaryPrefix)) {
       if (is_past_grace_period(object.modification_time)) temporary_names.push_back(object.name);
     }
     remove_objects(temporary_names);
+    if (!is_recorded) record_review(review);
+    if (has_removed_base) record_review(review_tables(options_.now));
+    if (base_damage_)
+      throw_error("cannot delete unused tables until a damaged base is deleted or repaired: {}",
+                  *base_damage_);
     return result_;
   }
 
  private:
+  struct TableReview {
+    Duration time{0};
+    std::vector<std::string> unused_tables;
+    bool has_earlier_lists = false;
+    std::vector<std::string> obsolete_lists;
+  };
+
   bool is_past_grace_period(Duration time) const { return options_.now - time >= kTableGracePeriod; }
 
   void remove_objects(const std::vector<std::string>& names) {
@@ -44,17 +68,42 @@ class Pruner {
 
   // Returns true if it has removed a base.
   bool remove_old_instants() {
-    const Catalog catalog = Catalog::from_archive(archive_);
-    const std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
-    if (intervals.empty()) return false;
-    // The period ends at the newest instant, so that a wrong date on this machine deletes nothing.
-    const uint64_t cutoff_clock =
-        std::max(Duration(intervals.back().last_clock) - options_.keep_period, Duration(0)).count();
-    const auto interval = std::ranges::lower_bound(intervals, cutoff_clock, {}, &ClockInterval::last_clock);
-    const uint64_t oldest_clock = std::max(cutoff_clock, interval->first_clock);
+    const OldObjects objects = find_old_objects();
+    remove_objects(objects.backups);
+    if (!objects.purge_time) {
+      // In this order, no remaining object depends on a deleted one.
+      remove_objects(objects.bases);
+      remove_objects(objects.logs);
+      return !objects.bases.empty();
+    }
+    // Erased values get no grace period. The bases go last, so that an interrupted prune is repeated, and the
+    // logs first, so that no instant seems restorable without its tables.
+    remove_objects(objects.logs);
+    std::vector<std::string> tables;
+    for (const ObjectInfo& table : list_unused_tables({objects.bases.begin(), objects.bases.end()})) {
+      if (table.modification_time <= *objects.purge_time) tables.push_back(table.name);
+    }
+    remove_objects(tables);
+    remove_objects(objects.bases);
+    return true;
+  }
 
-    std::vector<std::string> bases;
-    std::vector<std::string> logs;
+  OldObjects find_old_objects() {
+    Catalog catalog = Catalog::from_archive(archive_);
+    std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
+    if (intervals.empty()) return {};
+    const uint64_t cutoff_clock = find_cutoff_clock(catalog.shards[0].logs, intervals.back().last_clock,
+                                                    options_.keep_period, options_.now);
+    // An older base must stay in place of one that lacks a table.
+    uint64_t oldest_clock = 0;
+    do {
+      intervals = catalog.list_restorable_intervals();
+      const auto interval = std::ranges::lower_bound(intervals, cutoff_clock, {}, &ClockInterval::last_clock);
+      if (interval == intervals.end()) return {};
+      oldest_clock = std::max(cutoff_clock, interval->first_clock);
+    } while (!mark_unreadable_bases(archive_, catalog, oldest_clock).empty());
+
+    OldObjects objects;
     uint64_t max_base_clock = 0;
     // A shard that is restored from an ancestor, or does not exist yet, needs all of its objects.
     std::map<ShardId, EpochIndex> oldest_indexes;
@@ -66,32 +115,63 @@ class Pruner {
       index = std::min(index, base.index);
     }
     for (const auto& [shard, oldest_index] : oldest_indexes) {
-      for (const BaseName& base : catalog.shards[shard].bases) {
-        if (base.index < oldest_index) bases.push_back(base.format_name());
-      }
+      const std::vector<BaseName>& bases = catalog.shards[shard].bases;
+      const auto first_kept_base = std::ranges::lower_bound(bases, oldest_index, {}, &BaseName::index);
+      for (const BaseName& base : std::span(bases.begin(), first_kept_base))
+        objects.bases.push_back(base.format_name());
       for (const LogName& log : catalog.shards[shard].logs) {
         if (log.last_index <= oldest_index && log.resolved_clock < cutoff_clock)
-          logs.push_back(log.format_name());
+          objects.logs.push_back(log.format_name());
+      }
+      if (first_kept_base == bases.end()) continue;
+      const PurgeScope kept_scope = get_purged_scope(*first_kept_base);
+      const auto precedes_purge = [&](const BaseName& base) { return get_purged_scope(base) < kept_scope; };
+      if (std::any_of(bases.begin(), first_kept_base, precedes_purge))
+        objects.purge_time = std::max(objects.purge_time, std::optional(first_kept_base->modification_time));
+      const auto follows_purge = [&](const BaseName& base) { return get_purged_scope(base) > kept_scope; };
+      if (const auto base = std::find_if(first_kept_base, bases.end(), follows_purge); base != bases.end()) {
+        const Duration delay(base->clock - std::min(base->clock, cutoff_clock));
+        result_.erasure_delay = std::min(result_.erasure_delay, delay);
       }
     }
-    std::vector<std::string> backups;
     for (const uint64_t clock : catalog.backup_clocks) {
-      if (clock <= max_base_clock) backups.push_back(format_clock_name(kBackupPrefix, clock));
+      if (clock <= max_base_clock) objects.backups.push_back(format_clock_name(kBackupPrefix, clock));
     }
-    // In this order, no remaining object depends on a deleted one.
-    for (const auto* names : {&backups, &bases, &logs}) remove_objects(*names);
-    return !bases.empty();
+    return objects;
   }
 
-  std::vector<ObjectInfo> list_unused_tables() const {
+  PurgeScope get_purged_scope(const BaseName& name) {
+    if (!purged_scopes_.contains(name.format_name())) read_manifest(name);
+    return purged_scopes_[name.format_name()];
+  }
+
+  // Returns none if the base is damaged. Thread-safe.
+  std::optional<Manifest> read_manifest(const BaseName& name) {
+    try {
+      Manifest manifest = archive_.read_base(name).manifest;
+      const std::lock_guard lock(mutex_);
+      purged_scopes_[name.format_name()] = manifest.purged_scope;
+      return manifest;
+    } catch (const DamagedObjectError& error) {
+      // Another prune may have deleted it since the list.
+      if (!archive_.get_store().find_object(name.format_name())) return std::nullopt;
+      const std::lock_guard lock(mutex_);
+      base_damage_ = error.what();
+      return std::nullopt;
+    }
+  }
+
+  // Returns the tables that no intact base names, other than `ignored_bases`.
+  std::vector<ObjectInfo> list_unused_tables(const std::set<std::string>& ignored_bases = {}) {
     std::vector<ObjectInfo> tables = archive_.list_tables();
-    std::mutex mutex;
     std::set<std::string> used_names;
     run_in_parallel(archive_.count_shards(), kRequestThreadCount, [&](size_t shard) {
       for (const BaseName& name : archive_.list_bases(static_cast<ShardId>(shard))) {
-        const BaseObject base = archive_.read_base(name);
-        const std::lock_guard lock(mutex);
-        visit_table_infos(base.manifest,
+        if (ignored_bases.contains(name.format_name())) continue;
+        const std::optional<Manifest> manifest = read_manifest(name);
+        if (!manifest) continue;
+        const std::lock_guard lock(mutex_);
+        visit_table_infos(*manifest,
                           [&](const TableInfo& table) { used_names.insert(format_table_name(table)); });
       }
     });
@@ -105,8 +185,10 @@ class Pruner {
     for (const uint64_t time : list_times) {
       const std::string name = format_clock_name(kUnusedPrefix, time);
       std::vector<std::string> tables;
-      if (!decode(archive_.read_payload(name), tables))
-        throw_error("the archive's object {:?} is malformed", name);
+      // A damaged list names no table, which restarts their grace periods.
+      if (const std::optional<std::string> payload = archive_.find_payload(name);
+          !payload || !decode(*payload, tables))
+        return {};
       if (intersection)
         std::erase_if(tables, [&](const std::string& table) { return !intersection->contains(table); });
       intersection.emplace(tables.begin(), tables.end());
@@ -115,35 +197,65 @@ class Pruner {
   }
 
   // Deletes the tables that every review of a whole grace period has found unused, and that nobody has
-  // written in it. Lists the other unused ones under `time`.
-  void review_tables(Duration time) {
-    const std::vector<uint64_t> list_times = archive_.list_clocks(kUnusedPrefix);
-    std::vector<std::string> expired_lists;
+  // written in it. Does nothing while a base is damaged, because an intact copy of that would need its
+  // tables.
+  std::optional<TableReview> review_tables(Duration time) {
+    base_damage_.reset();
+    const std::vector<ObjectInfo> unused_tables = list_unused_tables();
+    if (base_damage_) return std::nullopt;
+    std::vector<uint64_t> list_times = archive_.list_clocks(kUnusedPrefix);
+    TableReview review{.time = time, .has_earlier_lists = !list_times.empty()};
+    // A list from a prune whose clock was far ahead would keep every other table until that date.
+    for (; !list_times.empty() && Duration(list_times.back()) > time + kTableGracePeriod;
+         list_times.pop_back())
+      review.obsolete_lists.push_back(format_clock_name(kUnusedPrefix, list_times.back()));
+    size_t expired_list_count = 0;
     for (const uint64_t list_time : list_times) {
-      if (is_past_grace_period(Duration(list_time)))
-        expired_lists.push_back(format_clock_name(kUnusedPrefix, list_time));
+      if (!is_past_grace_period(Duration(list_time))) break;
+      review.obsolete_lists.push_back(format_clock_name(kUnusedPrefix, list_time));
+      ++expired_list_count;
     }
     std::set<std::string> expired_tables;
-    if (!expired_lists.empty())
-      expired_tables = intersect_lists(std::span(list_times).subspan(expired_lists.size() - 1));
+    if (expired_list_count > 0)
+      expired_tables = intersect_lists(std::span(list_times).subspan(expired_list_count - 1));
 
     std::vector<std::string> removed_tables;
-    std::vector<std::string> kept_tables;
-    for (const ObjectInfo& table : list_unused_tables()) {
+    for (const ObjectInfo& table : unused_tables) {
       const bool is_expired =
           expired_tables.contains(table.name) && is_past_grace_period(table.modification_time);
-      (is_expired ? removed_tables : kept_tables).push_back(table.name);
+      (is_expired ? removed_tables : review.unused_tables).push_back(table.name);
     }
-    if (!kept_tables.empty() || !list_times.empty())
-      archive_.write_payload(format_clock_name(kUnusedPrefix, time.count()), encode(kept_tables));
-    result_.unused_table_count = kept_tables.size();
     remove_objects(removed_tables);
-    for (const std::string& name : expired_lists) archive_.get_store().remove_object(name);
+    result_.unused_table_count = review.unused_tables.size();
+    return review;
+  }
+
+  void record_review(const std::optional<TableReview>& review) {
+    if (!review) return;
+    if (!review->unused_tables.empty() || review->has_earlier_lists)
+      archive_.write_payload(format_clock_name(kUnusedPrefix, review->time.count()),
+                             encode(review->unused_tables));
+    for (const std::string& name : review->obsolete_lists) archive_.get_store().remove_object(name);
+  }
+
+  // A full archive takes no object before others are deleted.
+  bool try_record_review(const std::optional<TableReview>& review) {
+    try {
+      record_review(review);
+      return true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
   }
 
   Archive& archive_;
   const PruneOptions& options_;
   PruneResult result_;
+  std::mutex mutex_;
+  // Describes a damaged base that has been read since the start of the last review.
+  std::optional<std::string> base_damage_;
+  // By name, of the bases that have been read.
+  std::map<std::string, PurgeScope> purged_scopes_;
 };
 
 }  // namespace

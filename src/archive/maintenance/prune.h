@@ -22,6 +22,8 @@ struct PruneResult {
   size_t removed_object_count = 0;
   // The tables that no base names. A prune after kTableGracePeriod deletes them.
   size_t unused_table_count = 0;
+  // After this time, a prune can delete a base that precedes a purge, and so may have erased values.
+  Duration erasure_delay = Duration::max();
 };
 
 // It is safe beside archivers and other prunes, and may be interrupted.

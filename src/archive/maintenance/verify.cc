@@ -5,6 +5,7 @@
 #include <set>
 
 #include "archive/archive_error.h"
+#include "archive/format/base_checks.h"
 #include "archive/log/archive_source.h"
 #include "archive/restore/offline_store.h"
 #include "archive/restore/replay.h"
@@ -24,7 +25,7 @@ class Verifier {
         progress_("verifying", catalog.shards.size(), "shards") {}
 
   VerifyResult run_checks() {
-    run_check([&] { catalog_.select_newest_clock(); });
+    run_check([&] { select_newest_instant(archive_, catalog_); });
     for (const uint64_t clock : catalog_.backup_clocks) run_check([&] { catalog_.select_bases(clock); });
     run_in_parallel(catalog_.shards.size(), 2 * kTableThreadCount, [&](size_t index) {
       const ShardCatalog& shard = catalog_.shards[index];
@@ -38,28 +39,34 @@ class Verifier {
   }
 
  private:
-  // Records the exception of `check` as a problem.
-  void run_check(absl::FunctionRef<void()> check) {
+  // Records the exception of `check` as a problem, and then returns false.
+  bool run_check(absl::FunctionRef<void()> check) {
     try {
       check();
+      return true;
     } catch (const std::runtime_error& error) {
       const std::lock_guard lock(mutex_);
       problems_.insert(error.what());
+      return false;
     }
   }
 
   void check_bases(const ShardCatalog& shard) {
-    std::set<std::string> checked_tables;
+    std::map<std::string, bool> is_table_intact;
     const auto check_table = [&](const TableInfo& table) {
-      if (!checked_tables.insert(format_table_name(table)).second) return;
+      const auto [entry, is_new] = is_table_intact.try_emplace(format_table_name(table));
+      if (!is_new) return entry->second;
       ++object_count_;
-      run_check([&] { progress_.add_bytes(archive_.read_table(table).size()); });
+      return entry->second = run_check([&] { progress_.add_bytes(archive_.read_table(table).size()); });
     };
     for (const BaseName& name : shard.bases) {
       ++object_count_;
       run_check([&] {
         const Manifest manifest = archive_.read_base(name).manifest;
-        visit_table_infos(manifest, check_table);
+        bool has_tables = true;
+        visit_table_infos(manifest, [&](const TableInfo& table) { has_tables &= check_table(table); });
+        if (!has_tables)
+          throw_error("the archive's object {:?} needs a damaged or missing table", name.format_name());
         const LogCursor cursor(manifest.index, manifest.metadata);
         // The source compares the history of the base with that of the log.
         if (shard.find_resolved_clock(name) > 0)

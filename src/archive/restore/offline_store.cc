@@ -1,6 +1,8 @@
 #include "archive/restore/offline_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "archive/archive_error.h"
 
@@ -37,12 +39,17 @@ void download_tables(const Archive& archive, const Manifest& manifest, const Pat
                      Progress& progress) {
   FileSystem file_system;
   create_directory(file_system, directory);
+  absl::Cleanup remove_tables = [&] {
+    visit_table_infos(
+        manifest, [&](const TableInfo& table) { unlink(get_table_path(directory, table.file_id).c_str()); });
+  };
   visit_table_infos(manifest, [&](const TableInfo& table) {
     File file(file_system, get_table_path(directory, table.file_id), O_WRONLY | O_CREAT | O_EXCL);
     file.write_bytes(archive.read_table(table), 0);
     file.sync_data();
     progress.add_bytes(table.size);
   });
+  std::move(remove_tables).Cancel();
 }
 
 OfflineStore::OfflineStore(const Path& directory, const FileOwner& owner, const Manifest& manifest,
@@ -101,6 +108,14 @@ void OfflineStore::flush_buffer(const WriteBuffer& buffer) {
   for (check_compactions(); versions_->get_version()->is_backlogged; check_compactions())
     std::this_thread::sleep_for(kBacklogPollInterval);
   versions_->flush_buffer(buffer, checkpoint_, horizons_, versions_->get_version()->ownership, [] {});
+}
+
+bool OfflineStore::has_row(const RowKey& key) {
+  flush_buffer(*replace_buffer());
+  KeyEncoder encoder;
+  const std::string_view stored_key = encoder.encode_key(key);
+  return versions_->get_version()->read_value(get_tree(key.kind), stored_key, hash_bytes(stored_key)) !=
+         encode(Value{});
 }
 
 void OfflineStore::visit_rows(absl::FunctionRef<void(Tree, std::string_view, std::string_view)> visit) {

@@ -10,7 +10,7 @@ namespace tideline::archive {
 // The inverse of write_stored_key. The result points into `stored_key`.
 RowKey decode_stored_key(Tree tree, std::string_view stored_key);
 
-// Writes the table files of `manifest` to `directory`, and syncs them.
+// Writes the table files of `manifest` to `directory`, and syncs them. A failure leaves none.
 void download_tables(const Archive& archive, const Manifest& manifest, const Path& directory,
                      Progress& progress);
 
@@ -36,6 +36,7 @@ class OfflineStore {
   Horizons get_horizons();
   // Replaces the metadata of the checkpoint.
   void set_metadata(std::string metadata);
+  bool has_row(const RowKey& key);
   // Visits the stored keys and the encoded values of the rows that exist, in the order of each tree.
   void visit_rows(absl::FunctionRef<void(Tree, std::string_view key, std::string_view value)> visit);
   // Makes all rows durable, and returns the final manifest. No other call may follow.

@@ -10,6 +10,8 @@
 #include "archive/restore/replay.h"
 #include "archive/restore/restored_directory.h"
 #include "archive/tasks.h"
+#include "model/topology_update.h"
+#include "storage/io/checksum.h"
 
 namespace tideline::archive {
 namespace {
@@ -19,10 +21,11 @@ constexpr size_t kRoutingBufferBytes = size_t{1} << 30;
 // Each thread holds a table, or a write buffer and the memory to sort it.
 constexpr size_t kMemoryBytesPerThread = size_t{1} << 30;
 constexpr size_t kMaxRestoreThreadCount = 16;
-constexpr size_t kMaxIdStemBytes = 32;
+// With its random digits and its suffix, a suggested id stays within the limit of a name.
+constexpr size_t kMaxIdStemBytes = 23;
 
 const std::regex& get_suffix_pattern() {
-  static const std::regex pattern("-at-([0-9]{1,18})-[0-9a-f]{6}$");
+  static const std::regex pattern("(?:-[0-9a-f]{8})?-at-([0-9]{1,18})-[0-9a-f]{6}$");
   return pattern;
 }
 
@@ -36,11 +39,13 @@ void check_cluster_id(const Archive& archive, uint64_t clock, const std::string&
                       bool restores_all_nodes) {
   const std::string suffix = format_cluster_id_suffix(archive, clock);
   if (!cluster_id.ends_with(suffix) && (!restores_all_nodes || parse_cluster_id_clock(cluster_id))) {
+    // The random digits keep a second restore of this instant from accepting the tokens of the first.
     throw_error(
         "all nodes must be restored from one archive to one instant, so the cluster file must name both. For "
-        "{}, set cluster_id = \"{}{}\" on every node",
+        "{}, set cluster_id = \"{}-{:08x}{}\" on every node",
         format_clock(clock),
-        std::regex_replace(cluster_id, get_suffix_pattern(), "").substr(0, kMaxIdStemBytes), suffix);
+        std::regex_replace(cluster_id, get_suffix_pattern(), "").substr(0, kMaxIdStemBytes),
+        generate_unique_id() >> 32, suffix);
   }
   if (cluster_id == archive.get_cluster_id())
     throw_error("cluster_id {:?} is that of the archived cluster; a restored cluster needs a new one",
@@ -54,6 +59,7 @@ class Restore {
       : archive_(archive),
         catalog_(catalog),
         clock_(clock),
+        cluster_id_(config.cluster_id),
         sources_(catalog.select_bases(clock)),
         topology_(config.make_topology()),
         // Replicas with different term ids would refuse each other.
@@ -106,6 +112,42 @@ class Restore {
     store.set_metadata(LogCursor::start_new_log(term_id_, clock_, horizons).encode_metadata());
   }
 
+  // The stored topologies have a row for the id of each cluster that this data has been restored from. A
+  // cluster with such an id would adopt that topology, and accept that cluster's tokens.
+  void retire_cluster_id(OfflineStore& store) const {
+    const auto make_key = [](std::string_view cluster_id) {
+      return RowKey{RowKind::kItem, get_topology_partition(), cluster_id,
+                    hash_bytes(get_topology_partition())};
+    };
+    if (store.has_row(make_key(cluster_id_)))
+      throw_error(
+          "cluster_id {:?} is that of an earlier cluster with this data; a restored cluster needs a new one",
+          cluster_id_);
+    store.write_row(make_key(archive_.get_cluster_id()), Value::make_bytes("restored"));
+  }
+
+  // Downloads the tables of the base of `source`, or of an older one if it is damaged. Returns the shard and
+  // the manifest of that base.
+  std::pair<ShardId, Manifest> download_base(const RestoreSource& source, const Path& directory,
+                                             Progress& progress) const {
+    std::optional<Catalog> remaining_catalog;
+    for (BaseName base = source.base;;) {
+      try {
+        Manifest manifest = archive_.read_base(base).manifest;
+        download_tables(archive_, manifest, directory, progress);
+        return {base.shard, std::move(manifest)};
+      } catch (const DamagedObjectError& error) {
+        if (!remaining_catalog) remaining_catalog = catalog_;
+        remaining_catalog->mark_unreadable(base);
+        const std::optional<BaseName> older_base = remaining_catalog->find_base(source.shard, clock_, clock_);
+        if (!older_base) throw;
+        base = *older_base;
+        fmt::print(stderr, "{}; restoring shard {} from {:?} instead\n", error.what(), source.shard,
+                   base.format_name());
+      }
+    }
+  }
+
   struct LoadedShard {
     std::unique_ptr<OfflineStore> store;
     // Its other rows are those of a parent or a child.
@@ -115,14 +157,14 @@ class Restore {
   // Returns a store in `directory` with the snapshot of an archived shard.
   LoadedShard load_shard(const RestoreSource& source, const Path& directory, const FileOwner& owner,
                          Progress& progress) const {
-    const Manifest manifest = archive_.read_base(source.base).manifest;
-    download_tables(archive_, manifest, directory, progress);
+    const auto [base_shard, manifest] = download_base(source, directory, progress);
     auto store = std::make_unique<OfflineStore>(directory, owner, reset_checkpoint(manifest));
     Horizons horizons;
-    const LogCursor cursor = replay_shard(source.shard, clock_, source.base.shard,
+    const LogCursor cursor = replay_shard(source.shard, clock_, base_shard,
                                           {manifest.index, manifest.metadata}, horizons, *store, progress);
     catalog_.check_splits(cursor.get_ownership(), clock_);
     keep_horizons(horizons, *store);
+    if (source.shard == 0) retire_cluster_id(*store);
     return {std::move(store), cursor.get_ownership().compute_partitions(clock_)};
   }
 
@@ -221,6 +263,7 @@ class Restore {
   const Archive& archive_;
   const Catalog& catalog_;
   const uint64_t clock_;
+  const std::string cluster_id_;
   // Without a split before clock_, it is indexed by the archived ShardId.
   const std::vector<RestoreSource> sources_;
   const Topology topology_;

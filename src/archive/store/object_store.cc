@@ -18,8 +18,8 @@ std::string make_absolute_url(const std::string& url) {
   return std::filesystem::absolute(path);
 }
 
-std::unique_ptr<ObjectStore> open_object_store(const std::string& url) {
-  return url.starts_with(kS3Scheme) ? open_s3_store(url.substr(kS3Scheme.size()))
+std::unique_ptr<ObjectStore> open_object_store(const std::string& url, const StoreOptions& options) {
+  return url.starts_with(kS3Scheme) ? open_s3_store(url.substr(kS3Scheme.size()), options)
                                     : open_directory_store(make_absolute_url(url));
 }
 
