@@ -26,13 +26,25 @@ void run_in_parallel(size_t task_count, size_t thread_count, const std::function
   if (first_error) std::rethrow_exception(first_error);
 }
 
-TaskLoop::TaskLoop(size_t task_count, size_t thread_count, Task task) : task_(std::move(task)) {
-  for (size_t index = 0; index < task_count; ++index) schedule_.emplace(Time(), index);
-  while (threads_.size() < std::min(task_count, thread_count))
-    threads_.emplace_back([this] { run_thread(); });
+TaskLoop::TaskLoop(size_t task_count, size_t thread_count, Task task)
+    : task_(std::move(task)), max_thread_count_(thread_count) {
+  extend_tasks(task_count);
 }
 
-TaskLoop::~TaskLoop() { stop_source_.request_stop(); }
+void TaskLoop::extend_tasks(size_t task_count) {
+  const std::lock_guard lock(mutex_);
+  if (task_count <= task_count_ || stop_source_.stop_requested()) return;
+  while (task_count_ < task_count) schedule_.emplace(Time(), task_count_++);
+  while (threads_.size() < std::min(task_count, max_thread_count_))
+    threads_.emplace_back([this] { run_thread(); });
+  schedule_changed_.notify_one();
+}
+
+void TaskLoop::request_stop() {
+  stop_source_.request_stop();
+  // It waits for a call of extend_tasks, after which threads_ no longer changes.
+  const std::lock_guard lock(mutex_);
+}
 
 std::optional<size_t> TaskLoop::take_due_task(const std::stop_token& stop_token) {
   const std::lock_guard timer_lock(timer_mutex_);

@@ -29,7 +29,12 @@ class TaskLoop {
   using Task = std::function<Duration(size_t index, const std::stop_token&)>;
 
   TaskLoop(size_t task_count, size_t thread_count, Task task);
-  ~TaskLoop();
+  ~TaskLoop() { request_stop(); }
+
+  // Adds the tasks below `task_count` that it lacks. Thread-safe, and a task may call it.
+  void extend_tasks(size_t task_count);
+  // Starts no further run, and does not wait for the current ones.
+  void request_stop();
 
  private:
   // Returns none after a stop.
@@ -37,12 +42,14 @@ class TaskLoop {
   void run_thread();
 
   const Task task_;
+  const size_t max_thread_count_;
   // Only its holder waits for the schedule, so that a due task does not wake every thread.
   std::mutex timer_mutex_;
   std::mutex mutex_;
   std::condition_variable_any schedule_changed_;
   // The next run of each task that is not running.
   std::set<std::pair<Time, size_t>> schedule_;
+  size_t task_count_ = 0;
   std::stop_source stop_source_;
   std::vector<std::jthread> threads_;
 };

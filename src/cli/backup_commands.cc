@@ -1,12 +1,12 @@
 // The commands that write an archive: `tideline backup` and `archiver`.
+#include <absl/cleanup/cleanup.h>
 #include <absl/synchronization/mutex.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
-#include "admin/admin_credentials.h"
-#include "admin/topology_client.h"
+#include "archive/archive_error.h"
 #include "archive/backup/archiver.h"
 #include "archive/backup/backup.h"
 #include "archive/clock_text.h"
@@ -15,7 +15,6 @@
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
 #include "cli/unit_flags.h"
-#include "config/stored_config.h"
 #include "server/access/access_reload.h"
 #include "server/logging.h"
 #include "server/stop_signals.h"
@@ -24,7 +23,8 @@ namespace tideline {
 namespace {
 
 constexpr Duration kMinInterval = std::chrono::milliseconds(100);
-constexpr Duration kTopologyPollInterval = std::chrono::seconds(2);
+// An archiver repeats its tasks by itself, and the feed must fail before its consumers time out.
+constexpr Duration kArchiverRetryTimeout = std::chrono::seconds(3);
 
 struct BackupFlags {
   ConnectionFlags connection;
@@ -46,70 +46,63 @@ ConnectionTarget resolve_cluster(const ConnectionFlags& flags) {
   return target;
 }
 
-// Returns whether an archiver for `left` needs the same connections and shards as one for `right`.
-bool has_same_placement(const ClusterConfig& left, const ClusterConfig& right) {
-  return std::ranges::equal(left.nodes, right.nodes, {}, &NodeConfig::name, &NodeConfig::name) &&
-         std::ranges::equal(left.make_topology().shards, right.make_topology().shards, {},
-                            &Topology::Shard::replicas, &Topology::Shard::replicas);
-}
-
-// Returns the cluster's configuration once its placement differs from `current`, or none at a stop signal.
-std::optional<ClusterConfig> wait_for_placement_change(const ConnectionTarget& target,
-                                                       const ClusterConfig& current, const sigset_t& signals,
-                                                       const std::function<void()>& on_reload) {
-  TopologyClient client(current, make_admin_credentials(target.tls_directory, target.identity));
-  while (poll_stop_signal(signals, kTopologyPollInterval, on_reload) == 0) {
-    const std::optional<Topology> topology = client.find_topology();
-    if (!topology) continue;
-    ClusterConfig config = apply_topology(*target.config, *topology);
-    if (!has_same_placement(config, current)) return config;
-  }
-  return std::nullopt;
-}
-
-void take_backup(const BackupFlags& flags, const ClusterConfig& config, const std::string& identity) {
-  archive::ReplicaClient client(config, identity);
-  archive::Archive archive(flags.archive.resolve_location(), client.get_config().cluster_id,
-                           client.get_topology());
-  const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
-  fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_topology().shards.size(),
-             archive::format_clock(clock), flags.archive.url,
-             static_cast<double>(archive.get_written_bytes()) / (1 << 20));
-}
-
 void run_backup(const BackupFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tideline"));
   spdlog::set_pattern("%n: %v");
   const ConnectionTarget target = resolve_cluster(flags.connection);
-  for (ClusterConfig config = fetch_cluster_config(*target.config, target.identity);;) {
-    try {
-      return take_backup(flags, config, target.identity);
-    } catch (const std::runtime_error&) {
-      // The next attempt reuses the tables that this one has written.
-      const ClusterConfig previous = std::exchange(config, fetch_cluster_config(config, target.identity));
-      if (has_same_placement(previous, config)) throw;
-      spdlog::warn("starting again, because shards have moved or split");
-    }
-  }
+  archive::ReplicaClient client(*target.config, target.identity);
+  client.refresh_topology();
+  archive::Archive archive(flags.archive.resolve_location({.retry_timeout = flags.timeout}),
+                           client.get_cluster_id(), *client.get_topology());
+  const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
+  fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_shard_count(),
+             archive::format_clock(clock), flags.archive.url,
+             static_cast<double>(archive.get_written_bytes()) / (1 << 20));
 }
 
-std::vector<NodeId> select_nodes(const BackupFlags& flags, const ClusterConfig& config) {
-  if (!flags.node_name.empty()) return {config.get_node_id(flags.node_name)};
+// Throws if `config` lacks the node or the site of `flags`.
+archive::NodeFilter match_own_nodes(const BackupFlags& flags, const ClusterConfig& config) {
   const std::string& site = flags.connection.site;
+  if (!flags.node_name.empty()) config.get_node_id(flags.node_name);
+  if (!site.empty()) config.get_site_id(site);
+  return [node_name = flags.node_name, site](const ClusterConfig& current_config, NodeId id) {
+    const NodeConfig& node = current_config.nodes[id];
+    return node_name.empty() ? site.empty() || current_config.sites[node.site].name == site
+                             : node.name == node_name;
+  };
+}
+
+// Returns the first node of the archiver. One without --node skips removed nodes.
+std::optional<NodeId> find_first_node(const BackupFlags& flags, const ClusterConfig& config) {
+  if (!flags.node_name.empty()) return config.get_node_id(flags.node_name);
   const Topology topology = config.make_topology();
-  std::vector<NodeId> nodes;
   for (NodeId id = 0; id < topology.nodes.size(); ++id) {
-    const Topology::Node& node = topology.nodes[id];
-    if (!node.is_removed() && (site.empty() || node.site == config.get_site_id(site))) nodes.push_back(id);
+    if (!topology.nodes[id].is_removed() && match_own_nodes(flags, config)(config, id)) return id;
   }
-  if (nodes.empty()) throw std::runtime_error(fmt::format("all nodes of site {:?} have been removed", site));
-  return nodes;
+  return std::nullopt;
 }
 
 // The feed uses the host and the certificate of `node`, which an archiver elsewhere does not have.
 bool serves_feed(const BackupFlags& flags, const NodeConfig& node) {
   return !flags.disables_feed &&
          (!flags.node_name.empty() || flags.feed_port != 0 || node.client.listen.is_loopback());
+}
+
+// Throws if the flags are wrong. During an outage the archiver starts nevertheless, and fills its spool.
+void try_open_archive(const archive::Archive& archive, archive::Spool& spool) {
+  try {
+    archive.open_archive();
+    spool.record_found_archive();
+  } catch (const archive::ForeignArchiveError&) {
+    throw;
+  } catch (const archive::DamagedObjectError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    // An archive that has worked may also refuse expired credentials, or be on a failing volume.
+    if (!spool.has_found_archive() && dynamic_cast<const archive::StoreOutageError*>(&error) == nullptr)
+      throw;
+    spdlog::warn("cannot open the archive, and will retry: {}", error.what());
+  }
 }
 
 void run_archiver_process(const BackupFlags& flags) {
@@ -119,39 +112,60 @@ void run_archiver_process(const BackupFlags& flags) {
   // Every thread must inherit the signal mask.
   const sigset_t signals = configure_signals();
   configure_process_logging("archiver");
+  const absl::Cleanup flush_at_exit = [] { flush_logs(); };
   ConnectionTarget target = resolve_cluster(flags.connection);
-  std::optional config = fetch_cluster_config(*target.config, target.identity);
-  // These outlast a change of the topology, at which the archive or the certificates may be unavailable.
-  archive::Archive archive(flags.archive.resolve_location(), config->cluster_id, config->make_topology());
-  archive::Spool spool(flags.spool_directory, flags.max_spool_bytes, archive, config->make_topology());
+  archive::ReplicaClient client(*target.config, target.identity);
+  client.refresh_topology();
+  archive::ArchiverOptions options = flags.archiver;
+  options.is_own_node = match_own_nodes(flags, *client.get_config());
+  if (!find_first_node(flags, *client.get_config()))
+    throw std::runtime_error(fmt::format("all nodes of site {:?} have been removed", flags.connection.site));
+
+  const std::stop_source store_stop_source;
+  const archive::ArchiveLocation location =
+      flags.archive.resolve_location({kArchiverRetryTimeout, store_stop_source.get_token()});
+  archive::Spool spool(flags.spool_directory, flags.max_spool_bytes, location, client.get_cluster_id(),
+                       *client.get_topology());
+  using IfMissing = archive::Archive::IfMissing;
+  archive::Archive archive(location, client.get_cluster_id(), *client.get_topology(),
+                           spool.has_found_archive() ? IfMissing::kFail : IfMissing::kCreate);
+  try_open_archive(archive, spool);
+
   std::optional<archive::FeedAccess> feed_access;
+  std::optional<archive::FeedServer> feed_server;
+  // The feed keeps running through changes of the topology, unless its node is removed.
+  const auto update_feed = [&] {
+    ClusterConfig config = *client.get_config();
+    config.access = target.config->access;
+    if (feed_server) feed_server->set_node_count(config.nodes.size());
+    const std::optional<NodeId> node = find_first_node(flags, config);
+    if (!node || (feed_access && feed_access->node_name == config.nodes[*node].name)) return;
+    feed_server.reset();
+    feed_access.reset();
+    if (!serves_feed(flags, config.nodes[*node])) return;
+    feed_server.emplace(client, archive, feed_access.emplace(config, *node), flags.feed_port);
+    log_event("serving the feed", {{"address", feed_server->get_address()}});
+  };
   const auto apply_rules = [&](const AccessRules& rules) {
+    auto credentials = client.read_credentials();
     absl::Status status = feed_access ? feed_access->reload_rules(rules) : absl::OkStatus();
-    if (status.ok()) target.config->access = rules;
+    if (!status.ok()) return status;
+    client.set_credentials(std::move(credentials));
+    target.config->access = rules;
     return status;
   };
-  bool has_all_bases = false;
-  while (config) {
-    archive::ReplicaClient client(*config, target.identity);
-    archive::ArchiverOptions options = flags.archiver;
-    options.nodes = select_nodes(flags, *config);
-    std::optional<archive::FeedServer> feed_server;
-    if (const NodeId node = options.nodes.front(); serves_feed(flags, config->nodes[node])) {
-      if (!feed_access || feed_access->node != node) feed_access.emplace(*config, node);
-      feed_server.emplace(client, archive, *feed_access, flags.feed_port);
-      log_event("serving the feed", {{"address", feed_server->get_address()}});
-    }
-    has_all_bases = run_archiver(client, archive, spool, options, [&] {
-      config = wait_for_placement_change(target, client.get_config(), signals,
-                                         [&] { reload_access_rules(*target.config, apply_rules); });
-      if (config) log_event("restarting for a new topology");
-      return config ? archive::StopReason::kNewTopology : archive::StopReason::kExit;
-    });
+  update_feed();
+  archive::Archiver archiver(std::move(options), client, archive, spool, store_stop_source);
+  while (poll_stop_signal(signals, archive::ReplicaClient::kTopologyPollInterval,
+                          [&] { reload_access_rules(*target.config, apply_rules); }) == 0)
+    update_feed();
+  try {
+    archiver.drain_logs();
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "the archiver has stopped, and the archive may lack confirmed transactions: {}", error.what()));
   }
-  flush_logs();
-  if (!has_all_bases)
-    throw std::runtime_error(
-        "the archiver has stopped before each of its shards had a base, so nothing is restorable yet");
+  log_event("stopped");
 }
 
 CLI::App& add_command(CLI::App& app, BackupFlags& flags, const std::string& name,
@@ -170,7 +184,8 @@ void add_backup_commands(CLI::App& app) {
   auto flags = std::make_shared<BackupFlags>();
   CLI::App& backup = add_command(app, *flags, "backup", "Add one backup of a running cluster to an archive");
   backup.remove_option(backup.get_option("--site"));
-  add_duration_option(backup, "--timeout", flags->timeout, "How long to wait for an unavailable shard");
+  add_duration_option(backup, "--timeout", flags->timeout,
+                      "How long to wait for an unavailable shard or archive");
   backup.callback([=] { run_backup(*flags); });
 
   CLI::App& archiver =

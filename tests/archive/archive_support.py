@@ -104,3 +104,36 @@ def run_process(*arguments, **options):
             yield process
         finally:
             process.kill()
+
+
+@contextmanager
+def run_archiver(cluster, url, *options, name="archiver", **process_options):
+    """Run an archiver until it has logged its start. Its spool and its log are beside the cluster."""
+    spool = cluster.directory.parent / name
+    command = [PROGRAM, "archiver", "--dir", cluster.directory, "--to", url, "--spool", spool]
+    if not any(str(option).startswith("--log-interval") for option in options):
+        command.append("--log-interval=300ms")
+    log_path = spool.with_suffix(".log")
+    with log_path.open("w") as log, run_process(*command, *options, stderr=log, **process_options) as process:
+        process.spool, process.read_log = spool, log_path.read_text
+        wait_until(lambda: process.poll() is not None or "event=archiving" in process.read_log())
+        assert process.poll() is None, process.read_log()
+        yield process
+
+
+def stop_archiver(archiver, expected_status=0):
+    archiver.terminate()
+    assert archiver.wait(120) == expected_status, archiver.read_log()
+
+
+def count_spooled_shards(spool_directory, token):
+    """Return the number of shards whose spooled log resolves `token`."""
+    paths = spool_directory.glob("tideline-spool/log/*/*/*")
+    clock = int.from_bytes(token[-8:], "big")
+    return len({path.parents[1] for path in paths if int(path.name.split("-")[2]) >= clock})
+
+
+def check_restored_rows(directory, url, rows, *options, shard_count):
+    with run_restored_cluster(directory, url, *options, shard_count=shard_count) as cluster:
+        with connect_client(cluster) as client:
+            assert read_snapshot(client)[1] == rows

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "archive/backup/shard_archiver.h"
+#include "archive/backup/base_scheduler.h"
 
 namespace tideline::archive {
 namespace {
@@ -36,6 +36,13 @@ TEST(CatalogTest, TheNewestClockIsNeverOneBeforeMissingObjects) {
   catalog = make_catalog();
   catalog.shards[0].bases.pop_back();
   EXPECT_THROW(catalog.select_newest_clock(), std::runtime_error);
+}
+
+TEST(CatalogTest, AnOfflineLogObjectIsAGap) {
+  Catalog catalog = make_catalog();
+  catalog.shards[1] = {{{1, 3, 120}},
+                       {{1, 4, 40, 400}, {1, 41, 80, 800, Duration(0), /*is_unreadable=*/true}}};
+  EXPECT_THAT(catalog.list_restorable_intervals(), ElementsAre(ClockInterval{121, 290}));
 }
 
 // Shard 1 leaves shard 0 at clock 200, and shard 2 leaves shard 1 at 300. Only shard 0 has bases.
@@ -83,6 +90,11 @@ TEST(BaseDecisionTest, KeepsTheSourceUntilItsBaseIsAnIntervalOverdue) {
   EXPECT_EQ(decide_base({.base_age = 11h, .extends_log = true}, 6h), BaseDecision::kWait);
   EXPECT_EQ(decide_base({.base_age = 12h, .extends_log = true}, 6h), BaseDecision::kUseAnySource);
   EXPECT_EQ(decide_base({.base_age = 12h}, 6h), BaseDecision::kWait);
+}
+
+TEST(BaseDecisionTest, APurgeMakesABaseDue) {
+  EXPECT_EQ(decide_base({.base_age = 1h, .owns_source = true, .precedes_purge = true}, 6h),
+            BaseDecision::kUseSameSource);
 }
 
 TEST(BaseDecisionTest, OnlyTheArchiverThatExtendsTheLogTakesAMissingBase) {

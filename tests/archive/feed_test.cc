@@ -147,6 +147,17 @@ TEST_F(FeedTest, PassesNoTransactionOfAChildThatItDoesNotRead) {
   }
 }
 
+TEST(AssemblerTest, ResolvesTheClocksAfterASplitOnceItHasTheChild) {
+  Assembler assembler(1);
+  assembler.add_update(0, {.resolved_clock = 40, .split_clocks = {{1, 25}}});
+  EXPECT_EQ(assembler.take_step().resolved_clock, 25);
+  ASSERT_TRUE(assembler.lacks_shard());
+  assembler.add_shard();
+  EXPECT_EQ(assembler.take_step().resolved_clock, 25);
+  assembler.add_update(1, {.resolved_clock = 35});
+  EXPECT_EQ(assembler.take_step().resolved_clock, 35);
+}
+
 TEST_F(FeedTest, WaitsForTheDeciderAndForEveryRecordOfAParticipant) {
   add_writes(1, make_commit(20), {make_add("c", 2)}, /*is_resolved=*/false);
   add_writes(1, make_commit(20), {make_add("b", 3)}, /*is_resolved=*/false);

@@ -78,19 +78,15 @@ class S3Server(ExitStack):
         with socket.socket() as connection:
             return connection.connect_ex(("127.0.0.1", self.gateway_port)) == 0
 
-    def create_bucket(self, name):
+    def send_request(self, method, target, *curl_options):
         options = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY}:{SECRET_KEY}"]
-        options += [
-            "--header",
-            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-            "--noproxy",
-            "*",
-            "--request",
-            "PUT",
-        ]
-        subprocess.run(
-            ["curl", "--silent", "--fail-with-body", *options, f"{self.endpoint}/{name}"], check=True
-        )
+        options += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--noproxy", "*"]
+        options += ["--header", "Content-Type: application/xml", "--request", method, *curl_options]
+        command = ["curl", "--silent", "--fail-with-body", *options, f"{self.endpoint}/{target}"]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def create_bucket(self, name):
+        self.send_request("PUT", name)
 
     def kill_server(self):
         self.gateway.kill()

@@ -7,6 +7,7 @@ from archive_support import (
     CLUSTER_OPTIONS,
     PROGRAM,
     connect_client,
+    count_spooled_shards,
     is_restorable,
     read_snapshot,
     read_status,
@@ -45,12 +46,6 @@ def test_behaves_like_a_directory(monkeypatch):
         BUILD_DIRECTORY / "test_programs/archive_test", "--gtest_filter=ObjectStoreTest.*"
     ) as process:
         assert process.wait() == 0
-
-
-def count_spooled_shards(spool_directory, token):
-    paths = spool_directory.glob("tideline-spool/log/*/*/*")
-    clock = int.from_bytes(token[-8:], "big")
-    return len({path.parents[1] for path in paths if int(path.name.split("-")[2]) >= clock})
 
 
 def test_a_split_and_a_move_during_an_outage_leave_no_gap(server, tmp_path):
@@ -115,6 +110,21 @@ def test_the_spool_outlasts_an_outage_and_a_crash_of_the_archiver(server, tmp_pa
     run_tideline("archive", "verify", url, key_option)
     with run_restored_cluster(tmp_path, url, key_option) as cluster, connect_client(cluster) as client:
         assert read_snapshot(client)[1] == rows
+
+
+def test_a_prune_leaves_no_version_in_a_bucket_with_versioning(server, tmp_path):
+    url = "s3://versioned/archive"
+    server.create_bucket("versioned")
+    configuration = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    server.send_request("PUT", "versioned?versioning=", "--data", configuration)
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        for value in "ab":
+            cluster.run_command("put", "a", "name", value)
+            cluster.run_command("backup", "--to", url)
+    run_tideline("archive", "prune", url, "--keep=0s")
+    versions = server.send_request("GET", "versioned?versions=")
+    assert versions.count("<Key>archive/base/") == 1 and "<DeleteMarker>" not in versions
+    run_tideline("archive", "verify", url)
 
 
 def test_names_the_cause_of_a_refusal(monkeypatch):

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <vector>
-
-#include "base/time.h"
-#include "model/ids.h"
+#include "archive/log/replica_client.h"
 
 namespace tideline::archive {
 
 struct ArchiverOptions {
   // The archiver copies the shards that have a replica on one of these nodes.
-  std::vector<NodeId> nodes;
+  NodeFilter is_own_node;
   // The time that one log object covers.
   Duration log_interval = std::chrono::seconds(5);
   Duration base_interval = std::chrono::hours(6);

@@ -6,9 +6,10 @@
 
 #include "archive/archive_error.h"
 #include "archive/backup/base_upload.h"
+#include "archive/backup/gap_repair.h"
 #include "archive/backup/log_copier.h"
 #include "archive/clock_text.h"
-#include "archive/format/catalog.h"
+#include "archive/format/base_checks.h"
 #include "archive/progress.h"
 #include "archive/tasks.h"
 #include "config/units.h"
@@ -24,18 +25,37 @@ constexpr Duration kLogInterval = std::chrono::minutes(1);
 class Backup {
  public:
   Backup(ReplicaClient& client, Archive& archive, Duration timeout)
-      : client_(client), archive_(archive), timeout_(timeout), shards_(client.get_topology().shards.size()) {}
+      : client_(client), archive_(archive), timeout_(timeout) {}
 
   uint64_t run_backup() {
-    run_in_parallel(shards_.size(), kRequestThreadCount,
-                    [&](size_t shard) { start_log(static_cast<ShardId>(shard)); });
-    const uint64_t clock = upload_bases();
-    Progress progress("copying the log", shards_.size(), "shards");
-    run_in_parallel(shards_.size(), kRequestThreadCount, [&](size_t shard) {
-      finish_log(static_cast<ShardId>(shard), clock);
-      progress.finish_item();
+    const TaskLoop topology_loop(1, 1, [&, is_first_run = true](size_t, const std::stop_token&) mutable {
+      try {
+        if (!std::exchange(is_first_run, false)) client_.refresh_topology();
+      } catch (const std::runtime_error& error) {
+        spdlog::warn("cannot follow the topology: {}", error.what());
+      }
+      return ReplicaClient::kTopologyPollInterval;
     });
-    Catalog::from_archive(archive_).select_bases(clock);
+    uint64_t clock = 0;
+    // A further round copies only the children of splits that the last one has found in the logs.
+    for (size_t shard_count = client_.get_shard_count(); shard_count > shards_.size();) {
+      const size_t first_shard = shards_.size();
+      shards_.resize(shard_count);
+      run_in_parallel(shard_count - first_shard, kRequestThreadCount,
+                      [&](size_t index) { start_log(static_cast<ShardId>(first_shard + index)); });
+      clock = upload_bases(first_shard);
+      Progress progress("copying the log", shards_.size(), "shards");
+      run_in_parallel(shards_.size(), kRequestThreadCount, [&](size_t shard) {
+        finish_log(static_cast<ShardId>(shard), clock);
+        progress.finish_item();
+      });
+      for (const ShardState& shard : shards_) {
+        for (const ShardId child : shard.copier->list_children(clock))
+          shard_count = std::max<size_t>(shard_count, child + 1);
+      }
+    }
+    Catalog catalog = Catalog::from_archive(archive_);
+    select_readable_bases(archive_, catalog, clock);
     archive_.write_payload(format_clock_name(kBackupPrefix, clock), "");
     return clock;
   }
@@ -67,19 +87,24 @@ class Backup {
 
   // It precedes the bases, because it shows that the cluster continues the archive's history.
   void start_log(ShardId shard) {
+    retry_while_unavailable([&] {
+      if (shard >= client_.get_shard_count())
+        throw_error<UnavailableError>("no node has answered with a topology that has shard {}", shard);
+    });
     BaseRequest& request = shards_[shard].base_request;
     request.shard = shard;
     request.previous_base = archive_.read_last_base(shard);
-    request.nodes = order_base_sources(client_, shard, request.previous_base);
+    const ReplicaSource source(client_, shard, match_source_node(request.previous_base));
     LogCopier& copier = shards_[shard].copier.emplace(
-        ReplicaSource(client_, shard, request.nodes), std::vector<const Archive*>{&archive_}, archive_,
-        kLogInterval, [this](const LogObject& log) { archive_.write_log(log); });
+        source, [this, shard](EpochIndex index) { return read_last_log_end(archive_, shard, index); },
+        archive_, kLogInterval, [this](const LogObject& log) { archive_.write_log(log); });
     while (copier.get_applied_index() == 0) retry_while_unavailable([&] { copier.copy_epochs(); });
     request.min_index = copier.get_applied_index();
+    retry_while_unavailable([&] { repair_gaps(source, archive_); });
   }
 
-  // Returns the clock of the backup.
-  uint64_t upload_bases() {
+  // Uploads those from `first_shard` on, and returns the clock of the backup.
+  uint64_t upload_bases(size_t first_shard) {
     // The bases may take longer than the nodes keep their logs.
     const TaskLoop log_loop(shards_.size(), kRequestThreadCount, [&](size_t shard, const std::stop_token&) {
       try {
@@ -89,11 +114,15 @@ class Backup {
         return LogCopier::kPollInterval;
       }
     });
-    Progress progress("copying tables", shards_.size(), "shards");
-    run_in_parallel(shards_.size(), kTableThreadCount, [&](size_t shard) {
-      BaseRequest request = std::move(shards_[shard].base_request);
+    Progress progress("copying tables", shards_.size() - first_shard, "shards");
+    run_in_parallel(shards_.size() - first_shard, kTableThreadCount, [&](size_t index) {
+      ShardState& shard = shards_[first_shard + index];
+      BaseRequest request = std::move(shard.base_request);
       request.on_progress = [&](uint64_t byte_count) { progress.add_bytes(byte_count); };
-      shards_[shard].base = retry_while_unavailable([&] { return upload_base(client_, archive_, request); });
+      shard.base = retry_while_unavailable([&] {
+        request.nodes = client_.list_replicas(request.shard, match_source_node(request.previous_base));
+        return upload_base(client_, archive_, request);
+      });
       progress.finish_item();
     });
     uint64_t clock = client_.read_fresh_clock(timeout_);

@@ -16,6 +16,13 @@ constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kCheckpointTimeout = std::chrono::seconds(60);
 // A healthy replica applies an epoch at most this much later than another.
 constexpr Duration kLagTimeout = std::chrono::milliseconds(500);
+constexpr int kMaxCheckpointCount = 3;
+
+// A table of the open checkpoint is gone. The next checkpoint of that replica shares most of the others.
+class CheckpointLostError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
 
 // One attempt, from one replica.
 class BaseUpload {
@@ -25,7 +32,7 @@ class BaseUpload {
         archive_(archive),
         request_(request),
         node_(node),
-        node_name_(client.get_topology().nodes[node].name) {
+        node_name_(client.get_config()->nodes[node].name) {
     if (!request.previous_base) return;
     visit_table_infos(request.previous_base->manifest,
                       [&](const TableInfo& table) { previous_tables_.insert(format_table_name(table)); });
@@ -41,12 +48,19 @@ class BaseUpload {
                  std::max(cursor.get_logged_clock(), splits.empty() ? 0 : splits.back().clock)};
     visit_table_infos(manifest, [&](const TableInfo& table) {
       if (!is_reusable(table)) return archive_.write_payload(format_table_name(table), download_table(table));
-      // This empty read keeps the checkpoint open.
-      read_table_part(table, table.size);
+      // This empty read keeps the checkpoint open. The node may have released this table, and not the others.
+      client_.read_table(node_, request_.shard, table.table_id, table.size).IgnoreError();
+      request_.on_progress(0);
     });
     if (read_wall_clock() - start_time > request_.timeout)
       throw_error("the base of shard {} took over {}, so its tables may have been pruned", request_.shard,
                   format_duration(request_.timeout));
+    // A prune that removes erased values does not wait for the grace period.
+    visit_table_infos(manifest, [&](const TableInfo& table) {
+      if (!archive_.find_table(table))
+        throw_error<CheckpointLostError>("a prune has deleted {:?} during the upload of its base",
+                                         format_table_name(table));
+    });
     archive_.write_base(base);
     return base.name;
   }
@@ -76,8 +90,10 @@ class BaseUpload {
   // A recent table without a base is that of an interrupted upload. A prune may be deleting an older one.
   bool is_reusable(const TableInfo& table) const {
     const std::optional<ObjectInfo> object = archive_.find_table(table);
-    return object && (previous_tables_.contains(object->name) ||
-                      read_wall_clock() - object->modification_time < kTableGracePeriod / 4);
+    return object &&
+           (previous_tables_.contains(object->name) ||
+            read_wall_clock() - object->modification_time < kTableGracePeriod / 4) &&
+           archive_.get_store().is_readable(object->name);
   }
 
   std::string read_table_part(const TableInfo& table, uint64_t offset) {
@@ -85,6 +101,7 @@ class BaseUpload {
     // The second call has a longer timeout.
     if (absl::IsDeadlineExceeded(part.status()))
       part = client_.read_table(node_, request_.shard, table.table_id, offset);
+    if (absl::IsNotFound(part.status())) throw CheckpointLostError(std::string(part.status().message()));
     if (!part.ok()) throw UnavailableError(std::string(part.status().message()));
     request_.on_progress(part->size());
     return *std::move(part);
@@ -113,22 +130,25 @@ class BaseUpload {
 
 }  // namespace
 
-std::vector<NodeId> order_base_sources(const ReplicaClient& client, ShardId shard,
-                                       const std::optional<BaseObject>& previous_base) {
-  std::vector<NodeId> nodes = client.list_replicas(shard);
-  std::stable_partition(nodes.begin(), nodes.end(), [&](NodeId node) {
-    return previous_base && client.get_topology().nodes[node].name == previous_base->source_node;
-  });
-  return nodes;
+NodeFilter match_source_node(const std::optional<BaseObject>& base) {
+  return [name = base ? base->source_node : ""](const ClusterConfig& config, NodeId node) {
+    return config.nodes[node].name == name;
+  };
 }
 
 BaseName upload_base(ReplicaClient& client, Archive& archive, const BaseRequest& request) {
   std::vector<std::string> causes;
   for (const NodeId node : client.put_unresponsive_last(request.nodes)) {
-    try {
-      return BaseUpload(client, archive, request, node).upload_checkpoint();
-    } catch (const UnavailableError& error) {
-      causes.emplace_back(error.what());
+    for (int checkpoint_count = 1;; ++checkpoint_count) {
+      try {
+        return BaseUpload(client, archive, request, node).upload_checkpoint();
+      } catch (const UnavailableError& error) {
+        if (dynamic_cast<const CheckpointLostError*>(&error) != nullptr &&
+            checkpoint_count < kMaxCheckpointCount)
+          continue;
+        causes.emplace_back(error.what());
+        break;
+      }
     }
   }
   throw_error<UnavailableError>("no replica serves a checkpoint of shard {} ({})", request.shard,

@@ -8,8 +8,8 @@
 
 namespace tideline::archive {
 
-// A prune deletes a table only after no base has named it for this long. So a base can rely on the tables
-// that its upload has found or written, if it is complete sooner.
+// A prune deletes a table only after no base has named it for this long, unless it may have erased values. So
+// an upload that is complete sooner rarely loses a table that it has found or written.
 constexpr Duration kTableGracePeriod = std::chrono::hours(24);
 
 struct BaseRequest {
@@ -25,10 +25,9 @@ struct BaseRequest {
   Duration timeout = kTableGracePeriod / 2;
 };
 
-// Returns the replicas of `shard`, starting with the source of `previous_base`. Each replica compacts by
-// itself, so a base from another one shares no table with it.
-std::vector<NodeId> order_base_sources(const ReplicaClient& client, ShardId shard,
-                                       const std::optional<BaseObject>& previous_base);
+// Matches the source of `base`. Each replica compacts by itself, so a base from another one shares no table
+// with it.
+NodeFilter match_source_node(const std::optional<BaseObject>& base);
 
 // Writes the tables that the archive lacks, and then the base. Throws UnavailableError if every replica
 // fails.

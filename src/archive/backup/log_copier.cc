@@ -21,6 +21,24 @@ Duration get_delay_to_tick(ShardId shard, Duration period) {
 
 }  // namespace
 
+std::optional<LogCursor> read_log_end(const Archive& archive, const LogName& name) {
+  try {
+    const LogObject log = archive.read_log(name);
+    LogCursor cursor(name.first_index - 1, log.metadata);
+    for (const Epoch& epoch : log.epochs) cursor.apply_epoch(epoch);
+    return cursor;
+  } catch (const DamagedObjectError& error) {
+    // Old damage must not prevent new backups.
+    spdlog::warn("{}", error.what());
+    return std::nullopt;
+  }
+}
+
+std::optional<LogCursor> read_last_log_end(const Archive& archive, ShardId shard, EpochIndex index) {
+  const std::optional<LogName> name = archive.find_last_log(shard);
+  return name && name->last_index > index ? read_log_end(archive, *name) : std::nullopt;
+}
+
 Duration LogCopier::copy_epochs() {
   // After a failure, this bounds the memory, and saves the last epochs of a cluster that is gone.
   if (open_bytes_ >= kMaxObjectBytes || read_monotonic_clock() >= flush_time_ + 2 * kPollInterval)
@@ -69,13 +87,7 @@ void LogCopier::flush_epochs() {
 void LogCopier::reposition_cursor() {
   const EpochIndex index = cursor_ ? cursor_->get_last_epoch().index : 0;
   const std::optional<ShardId> parent = index == 0 ? source_.find_parent() : std::nullopt;
-  std::optional<LogCursor> archived_end;
-  try {
-    archived_end = read_archived_end(index);
-  } catch (const std::runtime_error&) {
-    // The start of a child's log is a valid position, whatever an unreachable archive has.
-    if (!parent) throw;
-  }
+  std::optional<LogCursor> archived_end = find_cursor_(index);
   if (parent && !archived_end) {
     archived_end = source_.read_first_state();
     split_archive_.write_split({source_.get_shard(), *parent, archived_end.value().get_logged_clock()});
@@ -87,21 +99,22 @@ void LogCopier::reposition_cursor() {
   if (!is_archived && index > kChildStart.index) gap_index_ = index + 1;
 }
 
-std::optional<LogCursor> LogCopier::read_archived_end(EpochIndex index) const {
-  for (const Archive* archive : archives_) {
-    const std::optional<LogName> name = archive->find_last_log(source_.get_shard());
-    if (!name || name->last_index <= index) continue;
-    try {
-      const LogObject log = archive->read_log(*name);
-      LogCursor cursor(name->first_index - 1, log.metadata);
-      for (const Epoch& epoch : log.epochs) cursor.apply_epoch(epoch);
-      return cursor;
-    } catch (const DamagedObjectError& error) {
-      // Old damage must not prevent new backups.
-      spdlog::warn("{}", error.what());
-    }
+void LogCopier::stop_copying() {
+  flush_epochs();
+  cursor_.reset();
+}
+
+EpochIndex LogCopier::get_written_index() const {
+  return cursor_ ? cursor_->get_last_epoch().index - open_log_.epochs.size() : 0;
+}
+
+std::vector<ShardId> LogCopier::list_children(uint64_t clock) const {
+  std::vector<ShardId> children;
+  if (!cursor_) return children;
+  for (const SplitRecord& split : cursor_->get_ownership().splits) {
+    if (split.clock < clock) children.push_back(split.child);
   }
-  return std::nullopt;
+  return children;
 }
 
 }  // namespace tideline::archive

@@ -3,11 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archive_error.h"
-#include "archive/backup/base_upload.h"
 #include "archive/clock_text.h"
 #include "archive/format/catalog.h"
 #include "base/clock.h"
-#include "server/logging.h"
 
 namespace tideline::archive {
 namespace {
@@ -16,17 +14,11 @@ constexpr int kStandbyIntervalCount = 3;
 // Longer than a call to an archive takes to fail, so that the next archiver has started by then.
 constexpr Duration kHandoverTime = std::chrono::minutes(3);
 constexpr Duration kIdleDelay = std::chrono::milliseconds(200);
-constexpr Duration kDrainPollInterval = std::chrono::milliseconds(50);
-constexpr Duration kMaxReviewInterval = std::chrono::minutes(5);
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(100);
+// After a crash while the archive is unreachable, this much of the log is read again.
+constexpr Duration kPositionInterval = std::chrono::seconds(30);
 
 }  // namespace
-
-BaseDecision decide_base(const BaseSituation& situation, Duration base_interval) {
-  if (situation.extends_log && (!situation.base_age || situation.base_age >= 2 * base_interval))
-    return BaseDecision::kUseAnySource;
-  return situation.owns_source && situation.base_age >= base_interval ? BaseDecision::kUseSameSource
-                                                                      : BaseDecision::kWait;
-}
 
 ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& client, Archive& archive,
                              Spool& spool, ShardId shard)
@@ -35,108 +27,151 @@ ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& clie
       archive_(archive),
       spool_(spool),
       shard_(shard),
-      rank_(find_own_rank()),
-      copier_(ReplicaSource(client, shard, list_nearest_replicas()), {&spool.get_objects(), &archive},
-              spool.get_objects(), options.log_interval,
-              [&spool](const LogObject& log) { spool.push_log(log); }) {}
+      copier_(
+          ReplicaSource(client, shard, options.is_own_node),
+          [this](EpochIndex index) { return find_saved_end(index); }, spool.get_objects(),
+          options.log_interval,
+          [this](const LogObject& log) {
+            spool_.push_log(log);
+            spooled_index_ = log.name.last_index;
+            copied_clock_ = log.name.resolved_clock;
+          }),
+      base_scheduler_(options, client, archive, shard) {}
 
-std::vector<NodeId> ShardArchiver::list_nearest_replicas() const {
-  std::vector<NodeId> nodes = client_.list_replicas(shard_);
-  std::stable_partition(nodes.begin(), nodes.end(), [this](NodeId node) { return is_own_node(node); });
-  return nodes;
-}
-
-int ShardArchiver::find_own_rank() const {
+std::optional<int> ShardArchiver::find_own_rank() const {
   const std::vector<NodeId> nodes = client_.list_replicas(shard_);
-  return static_cast<int>(std::ranges::find_if(nodes, [this](NodeId node) { return is_own_node(node); }) -
-                          nodes.begin());
+  const std::shared_ptr<const ClusterConfig> config = client_.get_config();
+  const auto node = std::ranges::find_if(nodes, [&](NodeId id) { return options_.is_own_node(*config, id); });
+  return node == nodes.end() ? std::nullopt : std::optional(static_cast<int>(node - nodes.begin()));
 }
 
-bool ShardArchiver::has_handed_over() const {
-  return rank_ >= kReplicaCount && read_monotonic_clock() - kHandoverTime > first_upload_time_.load();
+bool ShardArchiver::is_copying() const {
+  return shard_ < client_.get_shard_count() &&
+         (read_monotonic_clock() < handover_time_.load() || find_own_rank());
+}
+
+std::optional<LogCursor> ShardArchiver::find_saved_end(EpochIndex index) const {
+  if (std::optional<LogCursor> cursor = read_last_log_end(spool_.get_objects(), shard_, index)) return cursor;
+  try {
+    // Opening it is left to the uploads, so that a server that does not answer delays no spooling.
+    if (archive_.is_open()) return read_last_log_end(archive_, shard_, index);
+  } catch (const std::runtime_error&) {
+    // The uploads report it. If this leaves a gap, a repair follows them.
+  }
+  std::optional<LogCursor> position = spool_.read_position(shard_);
+  return position && position->get_last_epoch().index > index ? position : std::nullopt;
 }
 
 Duration ShardArchiver::spool_log() {
-  if (has_handed_over()) {
-    copier_.flush_epochs();
-    return kHandoverTime;
+  if (has_spooled_drain_) return kIdleDelay;
+  if (is_copying()) return drain_clock_ == kNoDrainClock ? copy_epochs() : drain_epochs();
+  if (copier_.get_cursor()) {
+    copier_.stop_copying();
+    spool_.remove_position(shard_);
+    spooled_index_ = 0;
   }
+  return kIdleDelay;
+}
+
+Duration ShardArchiver::copy_epochs() {
+  if (handover_time_.load() != Time::max() && find_own_rank()) handover_time_ = Time::max();
   if (const std::optional<EpochIndex> index = copier_.take_gap_index())
     spdlog::warn("shard {} has a gap in the archive, because its replicas no longer have epoch {}", shard_,
                  *index);
-  return copier_.copy_epochs();
+  const Duration delay = copier_.copy_epochs();
+  const LogCursor& cursor = copier_.get_cursor().value();
+  spooled_index_ = copier_.get_written_index();
+  base_scheduler_.record_purge_request(cursor.get_horizons().purge);
+  if (read_monotonic_clock() >= next_position_time_) save_position();
+  return delay;
+}
+
+void ShardArchiver::save_position() {
+  const std::optional<LogCursor>& cursor = copier_.get_cursor();
+  if (!cursor || cursor->get_last_epoch().index != copier_.get_written_index()) return;
+  spool_.write_position(shard_, *cursor);
+  next_position_time_ = read_monotonic_clock() + kPositionInterval;
+}
+
+Duration ShardArchiver::drain_epochs() {
+  const uint64_t clock = drain_clock_;
+  if (copier_.compute_resolved_clock() < clock) {
+    try {
+      if (copy_epochs() == Duration(0)) return Duration(0);
+    } catch (const UnavailableError&) {
+      copier_.flush_epochs();
+      throw;
+    }
+  }
+  copier_.flush_epochs();
+  if (copier_.compute_resolved_clock() < clock) return kDrainPollInterval;
+  save_position();
+  drained_children_ = copier_.list_children(clock);
+  has_spooled_drain_ = true;
+  return kIdleDelay;
 }
 
 Duration ShardArchiver::upload_log() {
   const std::optional<Spool::Entry> entry = spool_.find_oldest_log(shard_);
-  const Duration standby_delay = rank_ * kStandbyIntervalCount * options_.log_interval;
-  if (!entry || read_monotonic_clock() < entry->creation_time + standby_delay) return kIdleDelay;
+  if (!entry) return kIdleDelay;
+  // An object stays in the spool for some log intervals per archiver that precedes this one.
+  const std::optional<int> rank = find_own_rank();
+  const Duration standby_delay = std::min<int>(rank.value_or(kReplicaCount), kReplicaCount) *
+                                 kStandbyIntervalCount * options_.log_interval;
+  if (drain_clock_ == kNoDrainClock && read_monotonic_clock() < entry->creation_time + standby_delay)
+    return kIdleDelay;
   move_to_archive(entry->name);
-  first_upload_time_ = std::min(first_upload_time_.load(), read_monotonic_clock());
+  if (!rank && handover_time_.load() == Time::max()) handover_time_ = read_monotonic_clock() + kHandoverTime;
   return Duration(0);
 }
 
 void ShardArchiver::move_to_archive(const LogName& name) {
-  const std::vector<LogName> ranges = merge_logs(archive_.list_logs(shard_, name.first_index));
-  const bool is_archived =
-      !ranges.empty() && ranges[0].first_index <= name.first_index && ranges[0].last_index >= name.last_index;
+  const std::vector<LogName> ranges = merge_logs(archive_.list_logs(shard_, name.first_index - 1));
+  spool_.record_found_archive();
+  const auto has_epochs = [&](EpochIndex first_index, EpochIndex last_index) {
+    return std::ranges::any_of(ranges, [&](const LogName& range) {
+      return range.first_index <= first_index && range.last_index >= last_index;
+    });
+  };
   for (const SplitName& split : spool_.get_objects().list_splits()) {
     if (split.parent == shard_ || split.child == shard_) archive_.write_split(split);
   }
-  try {
-    if (!is_archived)
-      archive_.write_payload(name.format_name(), spool_.get_objects().read_payload(name.format_name()));
-    const bool extends_log = ranges.empty() || ranges.back().last_index < name.last_index;
-    const EpochIndex previous_index = extended_index_.exchange(extends_log ? name.last_index : 0);
-    if (extends_log && previous_index + 1 != name.first_index) is_review_requested_ = true;
-  } catch (const DamagedObjectError& error) {
-    spdlog::warn("dropping an object of the spool: {}", error.what());
+  if (!has_epochs(name.first_index, name.last_index)) {
+    std::optional<std::string> payload = spool_.get_objects().find_payload(name.format_name());
+    if (!payload) {
+      // The next upload finds the gap.
+      spdlog::warn("dropping the object {:?} of the spool, which is damaged", name.format_name());
+      return spool_.remove_oldest_log(shard_);
+    }
+    archive_.write_payload(name.format_name(), *std::move(payload));
   }
+  base_scheduler_.record_upload(name,
+                                /*extends_log=*/ranges.empty() || ranges.back().last_index < name.last_index,
+                                /*follows_gap=*/!has_epochs(name.first_index - 1, name.first_index - 1));
+  uploaded_clock_ = name.resolved_clock;
   spool_.remove_oldest_log(shard_);
 }
 
 Duration ShardArchiver::renew_base(const std::stop_token& stop_token) {
-  if (is_review_requested_.exchange(false)) next_review_time_ = Time();
-  if (read_monotonic_clock() < next_review_time_) return kIdleDelay;
-
-  const bool extends_log = extended_index_ > 0;
-  BaseRequest request{.shard = shard_, .previous_base = archive_.read_last_base(shard_)};
-  const std::optional<BaseObject>& previous = request.previous_base;
-  request.nodes = previous ? order_base_sources(client_, shard_, previous) : list_nearest_replicas();
-  request.min_index = previous ? previous->name.index + 1 : 0;
-  const std::vector<LogName> ranges = merge_logs(archive_.list_logs(shard_, request.min_index));
-  BaseSituation situation{.owns_source = previous && is_own_node(request.nodes.front()),
-                          .extends_log = extends_log};
-  if (previous && (ranges.empty() || ranges.back().first_index <= request.min_index))
-    situation.base_age = read_wall_clock() - Duration(previous->name.clock);
-
-  const BaseDecision decision = decide_base(situation, options_.base_interval);
-  if (decision != BaseDecision::kWait && !ranges.empty()) {
-    if (decision == BaseDecision::kUseSameSource) request.nodes.resize(1);
-    request.min_index = ranges.back().last_index;
-    request.on_progress = [&](uint64_t) {
-      if (stop_token.stop_requested()) throw_error("the archiver is stopping");
-    };
-    const BaseName base = upload_base(client_, archive_, request);
-    log_event("base archived", {{"shard", int{shard_}}, {"clock", format_clock(base.clock)}});
-  }
-  next_review_time_ = read_monotonic_clock() + std::min(options_.base_interval / 8, kMaxReviewInterval);
+  if (is_copying()) base_scheduler_.renew_base(stop_token);
   return kIdleDelay;
 }
 
-bool ShardArchiver::drain_log(uint64_t clock, Time deadline) {
-  for (Duration delay(0); copier_.compute_resolved_clock() < clock && read_monotonic_clock() < deadline;) {
-    std::this_thread::sleep_for(std::min(delay, kDrainPollInterval));
-    try {
-      delay = copier_.copy_epochs();
-    } catch (const UnavailableError&) {
-      delay = kDrainPollInterval;
-    }
-  }
-  copier_.flush_epochs();
-  while (const std::optional<Spool::Entry> entry = spool_.find_oldest_log(shard_))
-    move_to_archive(entry->name);
-  return copier_.compute_resolved_clock() >= clock;
+void ShardArchiver::check_restorable(uint64_t clock) const {
+  std::vector<BaseName> bases = archive_.list_bases(shard_);
+  // A child starts from the base of its parent.
+  const bool is_child = shard_ >= archive_.get_shard_map().shard_count;
+  if (bases.empty() && !is_child) throw_error("shard {} has no base, so nothing is restorable yet", shard_);
+  const auto later_base = std::ranges::lower_bound(bases, clock, {}, &BaseName::clock);
+  const EpochIndex first_index = later_base == bases.begin() ? 0 : std::prev(later_base)->index;
+  const ShardCatalog catalog(std::move(bases), archive_.list_logs(shard_, first_index));
+  const auto leads_to_clock = [&](const BaseName& base) {
+    return catalog.find_resolved_clock(base) >= std::max(clock, base.clock + 1);
+  };
+  if (std::ranges::none_of(catalog.bases, leads_to_clock) &&
+      !(is_child && catalog.find_first_resolved_clock() >= clock))
+    throw_error("no base of shard {} has an archived log without a gap up to {}", shard_,
+                format_clock(clock));
 }
 
 }  // namespace tideline::archive

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "archive/format/archive.h"
+#include "archive/log/log_cursor.h"
 #include "storage/io/file_system.h"
 
 namespace tideline::archive {
@@ -18,11 +19,23 @@ class Spool {
     Time creation_time;
   };
 
-  // Fails if another process uses `directory`.
-  Spool(const Path& directory, uint64_t max_bytes, const Archive& archive, const Topology& topology);
+  // Fails if another process uses `directory`, or if it has log of another cluster or key. Without log, it
+  // forgets an earlier archive.
+  Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& archive,
+        const std::string& cluster_id, const Topology& topology);
+
+  // True if an archiver with this spool has found the archive. If that is absent now, its volume may be
+  // unmounted, and a new one in its place must not get the log.
+  bool has_found_archive() const { return has_found_archive_; }
+  void record_found_archive();
 
   // Its splits stay, and are uploaded before each log object.
-  Archive& get_objects() { return objects_; }
+  Archive& get_objects() { return *objects_; }
+  // A position lets an archiver continue after a restart while the archive is unreachable.
+  void write_position(ShardId shard, const LogCursor& cursor);
+  // Returns none if there is no intact one.
+  std::optional<LogCursor> read_position(ShardId shard) const;
+  void remove_position(ShardId shard);
   // Throws if the spool is full.
   void push_log(const LogObject& log);
   std::optional<Entry> find_oldest_log(ShardId shard) const;
@@ -32,9 +45,11 @@ class Spool {
   void add_entry(const LogName& name);
 
   const uint64_t max_bytes_;
-  Archive objects_;
+  const std::string archive_url_;
   FileSystem file_system_;
-  File lock_file_;
+  std::optional<File> lock_file_;
+  std::optional<Archive> objects_;
+  std::atomic<bool> has_found_archive_ = false;
   mutable std::mutex mutex_;
   // Indexed by ShardId, also for the children of future splits. Oldest first.
   std::vector<std::deque<Entry>> queues_;

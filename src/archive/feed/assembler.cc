@@ -8,8 +8,13 @@ void Assembler::add_update(ShardId shard, ShardUpdate update) {
   for (TransactionPart& part : update.parts) add_part(shard, std::move(part));
   resolved_clocks_[shard] = update.resolved_clock;
   for (const auto& [child, clock] : update.split_clocks) {
-    if (child >= resolved_clocks_.size()) max_resolved_clock_ = std::min(max_resolved_clock_, clock);
+    if (child >= resolved_clocks_.size()) missing_split_clocks_[child] = clock;
   }
+}
+
+void Assembler::add_shard() {
+  missing_split_clocks_.erase(static_cast<ShardId>(resolved_clocks_.size()));
+  resolved_clocks_.push_back(resolved_clock_);
 }
 
 void Assembler::add_part(ShardId shard, TransactionPart part) {
@@ -67,7 +72,9 @@ FeedStep Assembler::take_step() {
   }
 
   FeedStep step = std::exchange(next_step_, {});
-  step.resolved_clock = std::min(std::ranges::min(resolved_clocks_), max_resolved_clock_);
+  step.resolved_clock = std::ranges::min(resolved_clocks_);
+  for (const auto& [child, clock] : missing_split_clocks_)
+    step.resolved_clock = std::min(step.resolved_clock, clock);
   if (std::exchange(resolved_clock_, step.resolved_clock) == step.resolved_clock) return step;
   const auto resolved =
       std::partition(unresolved_transactions_.begin(), unresolved_transactions_.end(),

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "archive/feed/transaction.h"
 
 namespace tideline::archive {
@@ -12,6 +14,11 @@ class Assembler {
  public:
   explicit Assembler(size_t shard_count) : resolved_clocks_(shard_count) {}
 
+  // True if an update has had the split of a child that is not among the shards. No later clock resolves
+  // then.
+  bool lacks_shard() const { return !missing_split_clocks_.empty(); }
+  // Adds the shard with the next id, whose transactions up to the last step must be known.
+  void add_shard();
   void add_update(ShardId shard, ShardUpdate update);
   FeedStep take_step();
 
@@ -35,8 +42,8 @@ class Assembler {
   // Indexed by ShardId.
   std::vector<uint64_t> resolved_clocks_;
   uint64_t resolved_clock_ = 0;
-  // That of the first split whose child is not among the shards. The archiver restarts for such a child.
-  uint64_t max_resolved_clock_ = UINT64_MAX;
+  // The clocks of the splits whose children are not among the shards.
+  std::map<ShardId, uint64_t> missing_split_clocks_;
   absl::flat_hash_map<StampKey, PartialTransaction> partial_transactions_;
   // The whole transactions above resolved_clock_.
   std::vector<SharedTransaction> unresolved_transactions_;

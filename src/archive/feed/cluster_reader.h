@@ -26,6 +26,8 @@ class ClusterReader {
  private:
   struct Shard {
     ShardLog log;
+    // It reads the transactions above this clock, or without that, from its current state on.
+    std::optional<uint64_t> after_clock;
     std::optional<ShardDecoder> decoder;
     // Epochs that have been read but not decoded.
     std::deque<Epoch> epochs;
@@ -34,16 +36,20 @@ class ClusterReader {
     uint64_t logged_clock = 0;
   };
 
+  // Adds the children of splits that the logs have had, once the topology has them. Needs mutex_.
+  void add_children();
   // These return the delay before the shard's next task.
   Duration run_task(ShardId shard_id);
-  Duration advance_shard(ShardId shard_id);
-  void start_shard(Shard& shard);
-  void decode_epochs(ShardId shard_id);
+  Duration advance_shard(ShardId shard_id, Shard& shard);
+  void start_shard(ShardId shard_id, Shard& shard);
+  void decode_epochs(ShardId shard_id, Shard& shard);
   bool must_pause(const Shard& shard) const;
 
-  const std::optional<uint64_t> after_clock_;
+  const LogSources sources_;
+  // Without the children that are added later.
+  const size_t first_shard_count_;
   const size_t max_bytes_;
-  // Each is used only by its task.
+  // Its size needs mutex_. Each element is used only by its task.
   std::deque<Shard> shards_;
   // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.
   std::vector<std::mutex> decoding_mutexes_;

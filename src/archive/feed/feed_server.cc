@@ -18,10 +18,14 @@ constexpr int kKeepaliveIntervalMs = 30'000;
 constexpr int kKeepaliveTimeoutMs = 60'000;
 constexpr int kMaxRequestBytes = 64 << 10;
 
+NodeConfig get_node_config(const ClusterConfig& config, const FeedAccess& access) {
+  return config.nodes[config.get_node_id(access.node_name)];
+}
+
 }  // namespace
 
 FeedAccess::FeedAccess(const ClusterConfig& config, NodeId node)
-    : node(node),
+    : node_name(config.nodes[node].name),
       credentials(get_value_or_throw(authorizer.make_credentials(
           config, find_node_tls_files(config, node),
           {config.nodes[node].data_directory, GrantMarker::Mode::kReadOnly},
@@ -33,10 +37,8 @@ absl::Status FeedAccess::reload_rules(const AccessRules& rules) {
 }
 
 FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess& access, uint16_t port)
-    : service_({client, archive, client.get_config().nodes[access.node].site}, access.authorizer) {
-  const NodeId node = access.node;
-  const ClusterConfig& config = client.get_config();
-  const Endpoint& endpoint = config.nodes[node].client;
+    : service_({client, archive, get_node_config(*client.get_config(), access).site}, access.authorizer) {
+  const Endpoint endpoint = get_node_config(*client.get_config(), access).client;
   const std::string listen_address = Address{endpoint.listen.host, port}.to_string();
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::ServerBuilder builder;
@@ -58,20 +60,21 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess
   if (server_ == nullptr) throw_error("cannot serve the change feed on {}", listen_address);
   address_ = Address{endpoint.advertised.host, static_cast<uint16_t>(bound_port)}.to_string();
 
-  const auto announce_feed = [this, &client, &config, node](size_t index) {
+  const auto announce_feed = [this, &client, &access](size_t index) {
+    const std::shared_ptr<const ClusterConfig> config = client.get_config();
     // The next announcement repeats one that has failed.
     client
         .announce_feed(static_cast<NodeId>(index), address_,
-                       config.nodes[index].site == config.nodes[node].site)
+                       config->nodes[index].site == get_node_config(*config, access).site)
         .IgnoreError();
   };
-  run_in_parallel(config.nodes.size(), kRequestThreadCount, announce_feed);
-  loop_.emplace(config.nodes.size(), kRequestThreadCount,
-                [this, announce_feed](size_t index, const std::stop_token&) {
-                  announce_feed(index);
-                  service_.release_idle_feed();
-                  return FeedDirectory::kAnnouncementInterval;
-                });
+  const size_t node_count = client.get_config()->nodes.size();
+  run_in_parallel(node_count, kRequestThreadCount, announce_feed);
+  loop_.emplace(node_count, kRequestThreadCount, [this, announce_feed](size_t index, const std::stop_token&) {
+    announce_feed(index);
+    service_.release_idle_feed();
+    return FeedDirectory::kAnnouncementInterval;
+  });
 }
 
 FeedServer::~FeedServer() { server_->Shutdown(std::chrono::system_clock::now()); }

@@ -42,7 +42,7 @@ class FeedService::Stream {
         context_(context),
         request_(request),
         writer_(writer),
-        token_codec_(service.sources_.client.get_config().cluster_id),
+        token_codec_(service.sources_.client.get_cluster_id()),
         access_(service.authorizer_.check_reader(context, CertificateRole::kClient,
                                                  request.partition_prefix())) {}
 
@@ -61,10 +61,9 @@ class FeedService::Stream {
     // it.
     if (start_clock && !builder_->has_reached_end() &&
         !live_feed_->find_first_step(*start_clock, kWaitInterval)) {
-      run_in_parallel(service_.sources_.client.get_topology().shards.size(), kRequestThreadCount,
-                      [&](size_t shard) {
-                        ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_state(*start_clock);
-                      });
+      run_in_parallel(service_.sources_.client.get_shard_count(), kRequestThreadCount, [&](size_t shard) {
+        ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_state(*start_clock);
+      });
     }
     builder_->flush_batch();
     while (!builder_->has_reached_end()) {
@@ -81,7 +80,7 @@ class FeedService::Stream {
  private:
   void check_request() const {
     check_status(access_.status);
-    check_status(check_feed_cluster(request_, service_.sources_.client.get_config().cluster_id));
+    check_status(check_feed_cluster(request_, service_.sources_.client.get_cluster_id()));
     const uint32_t consumer_count = std::max(request_.consumer_count(), 1U);
     if (request_.consumer_index() >= consumer_count || consumer_count > kMaxConsumerCount) {
       throw StreamError(grpc::INVALID_ARGUMENT,
@@ -102,7 +101,7 @@ class FeedService::Stream {
 
   uint64_t find_start_clock() const {
     if (!request_.from_oldest()) return compute_start_clock(request_, read_present_clock());
-    std::vector<uint64_t> clocks(service_.sources_.client.get_topology().shards.size());
+    std::vector<uint64_t> clocks(service_.sources_.client.get_shard_count());
     run_in_parallel(clocks.size(), kRequestThreadCount, [&](size_t shard) {
       clocks[shard] = ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_oldest_clock();
     });

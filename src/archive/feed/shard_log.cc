@@ -15,20 +15,14 @@ constexpr EpochIndex kFirstSearchDistance = 4096;
 // A reader that is this many epochs behind tries the archive, which spares the disks of the nodes.
 constexpr EpochIndex kArchiveLag = 8192;
 
-std::vector<NodeId> list_nearest_replicas(const LogSources& sources, ShardId shard) {
-  std::vector<NodeId> nodes = sources.client.list_replicas(shard);
-  std::stable_partition(nodes.begin(), nodes.end(), [&](NodeId node) {
-    return sources.client.get_topology().nodes[node].site == sources.site;
-  });
-  return nodes;
-}
-
 }  // namespace
 
 ShardLog::ShardLog(const LogSources& sources, ShardId shard)
     : archive_(sources.archive),
       shard_(shard),
-      replicas_(sources.client, shard, list_nearest_replicas(sources, shard)) {}
+      replicas_(sources.client, shard, [site = sources.site](const ClusterConfig& config, NodeId node) {
+        return config.nodes[node].site == site;
+      }) {}
 
 LogCursor ShardLog::read_start(const LogName& name) const {
   return {name.first_index - 1, archive_.read_log(name).metadata};

@@ -6,9 +6,11 @@
 #include <thread>
 
 #include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "archive/archive_error.h"
 #include "base/clock.h"
 #include "base/throw_on_error.h"
+#include "config/stored_config.h"
 #include "model/token.h"
 #include "rpc/channel_target.h"
 #include "server/access/access_reload.h"
@@ -82,6 +84,7 @@ struct ReplicaClient::Connection {
     while (true) {
       grpc::ClientContext context;
       context.set_deadline(deadline);
+      const std::stop_callback cancel_call(stop_token, [&] { context.TryCancel(); });
       Response response;
       const grpc::Status status = ((*stub).*method)(&context, request, &response);
       if (status.ok()) return response;
@@ -96,6 +99,8 @@ struct ReplicaClient::Connection {
 
   std::string cluster_id;
   std::string node_name;
+  std::string address;
+  std::stop_token stop_token;
   std::unique_ptr<v1::Replica::Stub> stub;
   std::atomic<Time> unresponsive_until = Time::min();
   std::mutex poll_mutex;
@@ -103,34 +108,105 @@ struct ReplicaClient::Connection {
   std::shared_ptr<SharedPoll> open_poll;
 };
 
+struct ReplicaClient::View {
+  ClusterConfig config;
+  Topology topology;
+  // Indexed by NodeId.
+  std::vector<std::shared_ptr<Connection>> connections;
+};
+
 ReplicaClient::ReplicaClient(const ClusterConfig& config, const std::string& identity)
-    : config_(config), topology_(config.make_topology()), identity_(identity) {
-  const std::shared_ptr<grpc::ChannelCredentials> credentials =
-      make_admin_credentials(config.tls_directory, identity);
+    : file_config_(config), identity_(identity) {
+  set_credentials(read_credentials());
+}
+
+ReplicaClient::~ReplicaClient() = default;
+
+std::shared_ptr<grpc::ChannelCredentials> ReplicaClient::read_credentials() const {
+  return make_admin_credentials(file_config_.tls_directory, identity_);
+}
+
+void ReplicaClient::set_credentials(std::shared_ptr<grpc::ChannelCredentials> credentials) {
+  const std::lock_guard lock(update_mutex_);
+  credentials_ = std::move(credentials);
+  const ClusterConfig config = view_ != nullptr ? view_->config : file_config_;
+  topology_client_ = std::make_unique<TopologyClient>(config, credentials_);
+  replace_view(config, /*reuses_connections=*/false);
+}
+
+void ReplicaClient::refresh_topology() {
+  const std::lock_guard lock(update_mutex_);
+  const std::optional<Topology> topology = topology_client_->find_topology();
+  if (!topology || topology->version <= topology_version_) return;
+  replace_view(apply_topology(file_config_, *topology), /*reuses_connections=*/true);
+  topology_version_ = topology->version;
+}
+
+void ReplicaClient::replace_view(ClusterConfig config, bool reuses_connections) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectDelayMs);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectDelayMs);
   arguments.SetMaxReceiveMessageSize(-1);
-  for (const NodeConfig& node : config.nodes) {
-    Connection& connection = *connections_.emplace_back(std::make_unique<Connection>());
-    connection.cluster_id = config.cluster_id;
-    connection.node_name = node.name;
-    connection.stub = v1::Replica::NewStub(grpc::CreateCustomChannel(
-        make_channel_target(node.client.advertised.to_string()), credentials, arguments));
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<Connection>> connections;
+  if (reuses_connections) {
+    for (const auto& connection : view_->connections)
+      connections[{connection->node_name, connection->address}] = connection;
   }
+  auto view = std::make_shared<View>();
+  for (const NodeConfig& node : config.nodes) {
+    const std::string address = node.client.advertised.to_string();
+    std::shared_ptr<Connection>& connection =
+        view->connections.emplace_back(connections[{node.name, address}]);
+    if (connection != nullptr) continue;
+    connection = std::make_shared<Connection>();
+    connection->cluster_id = config.cluster_id;
+    connection->node_name = node.name;
+    connection->address = address;
+    connection->stop_token = stop_source_.get_token();
+    connection->stub = v1::Replica::NewStub(
+        grpc::CreateCustomChannel(make_channel_target(address), credentials_, arguments));
+  }
+  view->topology = config.make_topology();
+  view->config = std::move(config);
+  const std::lock_guard lock(view_mutex_);
+  view_ = std::move(view);
 }
 
-ReplicaClient::~ReplicaClient() = default;
+std::shared_ptr<const ReplicaClient::View> ReplicaClient::get_view() const {
+  const std::lock_guard lock(view_mutex_);
+  return view_;
+}
 
-std::vector<NodeId> ReplicaClient::list_replicas(ShardId shard) const {
-  const auto& replicas = topology_.shards[shard].replicas;
+std::shared_ptr<ReplicaClient::Connection> ReplicaClient::get_connection(NodeId node) const {
+  return get_view()->connections[node];
+}
+
+std::shared_ptr<const ClusterConfig> ReplicaClient::get_config() const {
+  const std::shared_ptr<const View> view = get_view();
+  return {view, &view->config};
+}
+
+std::shared_ptr<const Topology> ReplicaClient::get_topology() const {
+  const std::shared_ptr<const View> view = get_view();
+  return {view, &view->topology};
+}
+
+std::vector<NodeId> ReplicaClient::list_replicas(ShardId shard, const NodeFilter& is_preferred) const {
+  const std::shared_ptr<const View> view = get_view();
+  if (shard >= view->topology.shards.size()) return {};
+  const auto& replicas = view->topology.shards[shard].replicas;
   std::vector<NodeId> nodes(replicas.begin() + 1, replicas.end());
   nodes.push_back(replicas[0]);
+  // Until a move is complete, only these may have the shard's data.
+  std::ranges::copy(view->topology.shards[shard].outgoing_nodes, std::back_inserter(nodes));
+  if (is_preferred)
+    std::stable_partition(nodes.begin(), nodes.end(),
+                          [&](NodeId node) { return is_preferred(view->config, node); });
   return nodes;
 }
 
-bool ReplicaClient::is_unresponsive(NodeId node) const { return connections_[node]->is_unresponsive(); }
+bool ReplicaClient::is_unresponsive(NodeId node) const { return get_connection(node)->is_unresponsive(); }
 
 std::vector<NodeId> ReplicaClient::put_unresponsive_last(std::vector<NodeId> nodes) const {
   std::stable_partition(nodes.begin(), nodes.end(), [this](NodeId node) { return !is_unresponsive(node); });
@@ -140,14 +216,15 @@ std::vector<NodeId> ReplicaClient::put_unresponsive_last(std::vector<NodeId> nod
 absl::StatusOr<EpochBatch> ReplicaClient::read_epochs(NodeId node, ShardId shard,
                                                       const std::optional<EpochIdentity>& after) {
   auto response =
-      connections_[node]->call_method(&v1::Replica::Stub::ReadEpochs, shard, make_read_request(after));
+      get_connection(node)->call_method(&v1::Replica::Stub::ReadEpochs, shard, make_read_request(after));
   if (!response.ok()) return response.status();
   return take_batch(*response, after ? after->index : 0);
 }
 
 absl::StatusOr<EpochBatch> ReplicaClient::poll_epochs(NodeId node, ShardId shard,
                                                       const EpochIdentity& after) {
-  Connection& connection = *connections_[node];
+  const std::shared_ptr<Connection> shared_connection = get_connection(node);
+  Connection& connection = *shared_connection;
   std::unique_lock lock(connection.poll_mutex);
   if (connection.open_poll == nullptr || connection.open_poll->request.requests_size() == kMaxPollSize)
     connection.open_poll = std::make_shared<SharedPoll>();
@@ -178,10 +255,15 @@ absl::StatusOr<EpochBatch> ReplicaClient::poll_epochs(NodeId node, ShardId shard
   return take_batch(*poll->response->mutable_responses(index), after.index);
 }
 
-absl::StatusOr<std::string> ReplicaClient::open_checkpoint(NodeId node, ShardId shard, EpochIndex min_index) {
+absl::StatusOr<std::string> ReplicaClient::open_checkpoint(NodeId node, ShardId shard, EpochIndex min_index,
+                                                           const std::optional<PurgeScope>& previous_purge) {
   v1::OpenCheckpointRequest request;
   request.set_min_index(min_index);
-  auto response = connections_[node]->call_method(&v1::Replica::Stub::OpenCheckpoint, shard, request);
+  if (previous_purge) {
+    request.mutable_previous_purge()->set_write_clock(previous_purge->write_clock);
+    request.mutable_previous_purge()->set_result_clock(previous_purge->result_clock);
+  }
+  auto response = get_connection(node)->call_method(&v1::Replica::Stub::OpenCheckpoint, shard, request);
   if (!response.ok()) return response.status();
   return std::move(*response->mutable_manifest());
 }
@@ -191,35 +273,47 @@ absl::StatusOr<std::string> ReplicaClient::read_table(NodeId node, ShardId shard
   v1::ReadTableRequest request;
   request.set_table_id(table_id);
   request.set_offset(offset);
-  auto response = connections_[node]->call_method(&v1::Replica::Stub::ReadTable, shard, request);
+  auto response = get_connection(node)->call_method(&v1::Replica::Stub::ReadTable, shard, request);
   if (!response.ok()) return response.status();
   return std::move(*response->mutable_data());
 }
 
 absl::Status ReplicaClient::announce_feed(NodeId node, const std::string& address, bool is_local) {
   v1::AnnounceFeedRequest request;
-  request.set_cluster_id(config_.cluster_id);
+  request.set_cluster_id(get_cluster_id());
   request.set_address(address);
   request.set_is_local(is_local);
   request.set_has_failed_access_reload(has_failed_access_reload());
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   v1::AnnounceFeedResponse response;
-  const grpc::Status status = connections_[node]->stub->AnnounceFeed(&context, request, &response);
+  const grpc::Status status = get_connection(node)->stub->AnnounceFeed(&context, request, &response);
   return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
 }
 
+absl::Status ReplicaClient::report_archived_epochs(NodeId node,
+                                                   const std::map<ShardId, EpochIndex>& last_indexes) {
+  v1::ReportArchivedEpochsRequest request;
+  request.set_cluster_id(get_cluster_id());
+  for (const auto& [shard, index] : last_indexes) (*request.mutable_last_indexes())[shard] = index;
+  return get_connection(node)->call_method(&v1::Replica::Stub::ReportArchivedEpochs, request).status();
+}
+
 uint64_t ReplicaClient::read_fresh_clock(Duration timeout) const {
-  client::Client client({.endpoints = config_.get_client_endpoints(0),
-                         .tls = find_admin_tls_options(config_.tls_directory, identity_),
+  client::Client client({.endpoints = get_config()->get_client_endpoints(0),
+                         .tls = find_admin_tls_options(file_config_.tls_directory, identity_),
                          .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
-                         .cluster_id = config_.cluster_id});
-  // Any key serves, since a fresh read asks the leaders of all shards for their clocks.
+                         .cluster_id = get_cluster_id()});
+  // Any key serves, since a fresh read asks the leaders of all shards for their clocks. The cluster may
+  // require the prefix of a site.
+  const std::shared_ptr<const Topology> topology = get_topology();
+  const std::string prefix = topology->routes.empty() ? "" : topology->routes.front().prefix;
   const client::Result result =
-      client.execute(client::Transaction().get("backup", "clock"), {.read_mode = client::ReadMode::kFresh});
+      client.execute(client::Transaction().get(prefix.empty() ? "backup" : prefix, "clock"),
+                     {.read_mode = client::ReadMode::kFresh});
   if (result.token.empty())
     throw_error<UnavailableError>("cannot read the cluster's clock: {}", result.to_string());
-  return get_value_or_throw(TokenCodec(config_.cluster_id).decode_token(result.token));
+  return get_value_or_throw(TokenCodec(get_cluster_id()).decode_token(result.token));
 }
 
 }  // namespace tideline::archive

@@ -10,7 +10,7 @@ LogCursor ReplicaSource::read_current_state() {
   // A replica that is cut off may be behind the start of the other logs, so the newest state counts.
   EpochBatch newest;
   std::vector<std::string> causes;
-  for (const NodeId node : client_.put_unresponsive_last(nodes_)) {
+  for (const NodeId node : list_nodes()) {
     if (newest.applied_index > 0 && client_.is_unresponsive(node)) break;
     absl::StatusOr<EpochBatch> batch = client_.read_epochs(node, shard_, std::nullopt);
     if (!batch.ok()) causes.emplace_back(batch.status().message());
@@ -22,14 +22,15 @@ LogCursor ReplicaSource::read_current_state() {
 }
 
 std::optional<ShardId> ReplicaSource::find_parent() const {
-  const ShardSplit* split = client_.get_topology().splits.find_split(shard_);
+  const std::shared_ptr<const Topology> topology = client_.get_topology();
+  const ShardSplit* split = topology->splits.find_split(shard_);
   return split == nullptr ? std::nullopt : std::optional(split->parent);
 }
 
 std::optional<LogCursor> ReplicaSource::read_first_state() {
   const std::optional<ShardId> parent = find_parent();
   if (!parent) return std::nullopt;
-  std::optional<LogCursor> cursor = ReplicaSource(client_, *parent, client_.list_replicas(*parent))
+  std::optional<LogCursor> cursor = ReplicaSource(client_, *parent)
                                         .read_current_state()
                                         .start_child_log(shard_, /*inherits_horizons=*/false);
   if (!cursor)
@@ -43,11 +44,11 @@ void ReplicaSource::throw_unavailable(const std::vector<std::string>& causes) co
 }
 
 std::vector<Epoch> ReplicaSource::read_epochs(const EpochIdentity& after) {
-  const std::vector<NodeId> nodes = client_.put_unresponsive_last(nodes_);
+  const std::vector<NodeId> nodes = list_nodes();
   bool is_at_end = false;
   std::vector<std::string> causes;
   std::map<absl::StatusCode, size_t> error_counts;
-  const auto has_majority = [&](absl::StatusCode code) { return error_counts[code] > nodes.size() / 2; };
+  const auto has_majority = [&](absl::StatusCode code) { return error_counts[code] > kReplicaCount / 2; };
   for (const NodeId node : nodes) {
     if ((is_at_end || has_majority(absl::StatusCode::kOutOfRange)) && client_.is_unresponsive(node)) break;
     absl::StatusOr<EpochBatch> batch = client_.poll_epochs(node, shard_, after);

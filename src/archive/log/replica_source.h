@@ -9,9 +9,9 @@ namespace tideline::archive {
 // answers.
 class ReplicaSource final : public EpochSource {
  public:
-  // `nodes` are the shard's replicas in order of preference.
-  ReplicaSource(ReplicaClient& client, ShardId shard, std::vector<NodeId> nodes)
-      : client_(client), shard_(shard), nodes_(std::move(nodes)) {}
+  // It follows the shard's moves, and asks the replicas of `is_preferred` first.
+  ReplicaSource(ReplicaClient& client, ShardId shard, NodeFilter is_preferred = {})
+      : client_(client), shard_(shard), is_preferred_(std::move(is_preferred)) {}
 
   ShardId get_shard() const { return shard_; }
   // Returns the last epoch that any replica has reported as applied.
@@ -25,11 +25,14 @@ class ReplicaSource final : public EpochSource {
   std::vector<Epoch> read_epochs(const EpochIdentity& after) override;
 
  private:
+  std::vector<NodeId> list_nodes() const {
+    return client_.put_unresponsive_last(client_.list_replicas(shard_, is_preferred_));
+  }
   [[noreturn]] void throw_unavailable(const std::vector<std::string>& causes) const;
 
   ReplicaClient& client_;
   const ShardId shard_;
-  const std::vector<NodeId> nodes_;
+  const NodeFilter is_preferred_;
   EpochIndex applied_index_ = 0;
 };
 

@@ -1,0 +1,221 @@
+"""An archiver either makes confirmed transactions restorable, or says that it has not."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+from archive_support import (
+    CLUSTER_OPTIONS,
+    PROGRAM,
+    check_restored_rows,
+    connect_client,
+    count_spooled_shards,
+    is_restorable,
+    read_snapshot,
+    read_status,
+    run_archiver,
+    run_cluster,
+    run_process,
+    run_tideline,
+    send_payments,
+    stop_archiver,
+    wait_until,
+)
+
+from tideline import FeedOptions
+
+SHARD_COUNT = 5
+
+
+@pytest.fixture
+def url(tmp_path):
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=SHARD_COUNT) as cluster:
+        yield cluster
+
+
+def take_snapshot(cluster, payment_numbers):
+    with connect_client(cluster) as client:
+        send_payments(client, payment_numbers)
+        return read_snapshot(client)
+
+
+def test_uploads_the_spool_of_a_child_although_no_node_answers(cluster, url, tmp_path):
+    cluster.run_command("split-shard", "0", "--timeout=120s")
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: len(list(url.glob("base/*/*"))) == SHARD_COUNT + 1)
+        url.rename(tmp_path / "volume")
+        token, rows = take_snapshot(cluster, range(50))
+        wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT + 1)
+    cluster.run_command("cluster", "down", "--force")
+    (tmp_path / "volume").rename(url)
+    with run_archiver(cluster, url):
+        wait_until(lambda: is_restorable(url, token))
+    check_restored_rows(tmp_path / "restored", url, rows, shard_count=SHARD_COUNT)
+
+
+def test_writes_nothing_to_the_mount_point_of_an_absent_archive(cluster, url, tmp_path):
+    def set_mount(name):
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / "link").symlink_to(name)
+        (tmp_path / "link").replace(url)
+
+    set_mount("volume")
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: read_status(url)["restorable"])
+        # A write that is in progress at the unmount may end in the mount point, and stays in the spool too.
+        set_mount("first-mount-point")
+        token = take_snapshot(cluster, range(10))[0]
+        wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
+    set_mount("mount-point")
+    with run_archiver(cluster, url) as archiver:
+        token = take_snapshot(cluster, range(10, 20))[0]
+        wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
+        assert not any(url.iterdir()) and "mount its volume" in archiver.read_log()
+        set_mount("volume")
+        wait_until(lambda: is_restorable(url, token))
+    assert len(read_status(url)["restorable"]) == 1
+
+
+def test_repairs_a_gap_from_the_nodes(cluster, url, tmp_path):
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: read_status(url)["restorable"])
+        stop_archiver(archiver)
+    shutil.copytree(url, tmp_path / "earlier-copy")
+    with run_archiver(cluster, url) as archiver:
+        token, rows = take_snapshot(cluster, range(50))
+        wait_until(lambda: is_restorable(url, token))
+        url.rename(tmp_path / "lost")
+        later_token = take_snapshot(cluster, [])[0]
+        (tmp_path / "earlier-copy").rename(url)
+        wait_until(lambda: is_restorable(url, later_token))
+    assert len(read_status(url)["restorable"]) == 1
+    check_restored_rows(tmp_path / "restored", url, rows, "--at", token.hex(), shard_count=SHARD_COUNT)
+
+
+def test_a_stop_archives_the_child_of_a_split_that_it_has_not_seen(cluster, url, tmp_path):
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: read_status(url)["restorable"])
+        archiver.send_signal(signal.SIGSTOP)
+        cluster.run_command("split-shard", "1", "--timeout=120s")
+        rows = take_snapshot(cluster, range(50))[1]
+        archiver.terminate()
+        archiver.send_signal(signal.SIGCONT)
+        assert archiver.wait(120) == 0, archiver.read_log()
+    check_restored_rows(tmp_path / "restored", url, rows, shard_count=SHARD_COUNT)
+
+
+def test_a_stop_fails_if_the_cluster_does_not_answer(cluster, url):
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: read_status(url)["restorable"])
+        cluster.run_command("cluster", "down", "--force")
+        stop_archiver(archiver, expected_status=1)
+        assert "may lack confirmed transactions" in archiver.read_log()
+
+
+def test_a_move_and_a_split_interrupt_no_consumer(cluster, url):
+    with run_archiver(cluster, url) as archiver, connect_client(cluster) as client:
+        wait_until(lambda: read_status(url)["restorable"])
+        feed = client.read_feed(FeedOptions(cursor=read_snapshot(client)[0]))
+        next(feed)
+        cluster.run_command("move-replica", "1", "tokyo-1", "frankfurt-1", "--timeout=120s")
+        cluster.run_command("split-shard", "--partition", "oregon/payee", "--timeout=120s")
+        token = send_payments(client, range(30))[-1].token
+        request_ids = []
+        while len(request_ids) < 30:
+            request_ids += [transaction.request_id for transaction in next(feed).transactions]
+        feed.close()
+        assert len(set(request_ids)) == 30
+        wait_until(lambda: is_restorable(url, token))
+        assert archiver.read_log().count("serving the feed") == 1
+
+
+def test_reads_a_shard_whose_three_copies_are_all_moving(url, tmp_path):
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, "--nodes-per-site=2", shard_count=1) as cluster:
+        sources = re.findall(r"[a-z]+-\d", cluster.run_command("locate", "a").split("copies")[-1])[:3]
+        targets = [source[:-1] + {"1": "2", "2": "1"}[source[-1]] for source in sources]
+        for source, target in zip(sources, targets):
+            cluster.run_command("cluster", "fault", "degrade", target, "--delay=10s")
+            cluster.run_command("move-replica", "0", source, target, "--no-wait", "--timeout=120s")
+        for target in targets:
+            cluster.run_command("cluster", "fault", "kill", target)
+        with run_archiver(cluster, url, "--no-feed"):
+            wait_until(lambda: read_status(url)["restorable"])
+            token = cluster.run_command("put", "a", "name", "Alice", "--print-token", "--timeout=120")
+            wait_until(lambda: is_restorable(url, bytes.fromhex(token)))
+
+
+def test_a_backup_that_starts_during_an_outage_follows_the_stored_topology(cluster, url, tmp_path):
+    cluster.run_command("split-shard", "0", "--timeout=120s")
+    rows = take_snapshot(cluster, range(50))[1]
+    cluster.run_command("cluster", "fault", "kill", "all")
+    command = [PROGRAM, "backup", "--dir", cluster.directory, "--to", url, "--timeout=1h"]
+    with run_process(*command, stderr=subprocess.PIPE, text=True) as backup:
+        assert any("waiting for up to" in line for line in backup.stderr)
+        cluster.run_command("cluster", "up")
+        assert backup.wait(120) == 0
+        assert "starting again" not in backup.stderr.read()
+    check_restored_rows(tmp_path / "restored", url, rows, shard_count=SHARD_COUNT)
+
+
+def test_works_in_a_cluster_that_requires_a_site_prefix(cluster, url):
+    config = cluster.directory / "cluster.toml"
+    cluster.run_command("cluster", "down")
+    config.write_text("require_site_prefix = true\n" + config.read_text())
+    cluster.run_command("cluster", "up")
+    cluster.run_command("backup", "--to", url)
+    with run_archiver(cluster, url) as archiver:
+        cluster.run_command("feed", "--from=now", "--until=now", "--timeout=120")
+        token = take_snapshot(cluster, range(10))[0]
+        stop_archiver(archiver)
+    assert is_restorable(url, token)
+
+
+def test_a_reload_replaces_the_certificates_of_an_archiver(url, tmp_path):
+    with run_cluster(tmp_path, "--tls", *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        with run_archiver(cluster, url, "--no-feed") as archiver:
+            wait_until(lambda: read_status(url)["restorable"])
+            cluster.run_command("cluster", "down")
+            new_directory = tmp_path / "new-tls"
+            config = cluster.directory / "cluster.toml"
+            run_tideline("certificates", "--config", config, "--tls-dir", new_directory)
+            shutil.copytree(new_directory, cluster.directory / "tls", dirs_exist_ok=True)
+            cluster.run_command("cluster", "up")
+            archiver.send_signal(signal.SIGHUP)
+            token = cluster.run_command("put", "a", "name", "Alice", "--print-token", "--timeout=120")
+            wait_until(lambda: is_restorable(url, bytes.fromhex(token)))
+
+
+def find_objects_with_value(url, value):
+    try:
+        return [path for path in url.rglob("*") if path.is_file() and value.encode() in path.read_bytes()]
+    except FileNotFoundError:
+        return find_objects_with_value(url, value)
+
+
+def test_an_erasure_waits_for_the_archiver_and_then_leaves_the_archive(url, tmp_path):
+    value = os.urandom(24).hex()
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        cluster.run_command("retention", "set", "--results=1s", "--confirm")
+        cluster.run_command("put", "tokyo/alice", "card", value, "--timeout=120")
+        with run_archiver(cluster, url):
+            wait_until(lambda: read_status(url)["restorable"])
+            wait_until(lambda: len(list(cluster.directory.rglob("archived-shards"))) == 3)
+        assert find_objects_with_value(url, value)
+        with run_process(PROGRAM, "erase", "tokyo/alice", "--wait", "--dir", cluster.directory) as erasure:
+            node_logs = list(cluster.directory.rglob("*-1.log"))
+            wait_until(lambda: sum("a purge waits" in path.read_text() for path in node_logs) == 3)
+            with run_archiver(cluster, url) as archiver:
+                assert erasure.wait(300) == 0
+                stop_archiver(archiver)
+        assert len(read_status(url)["restorable"]) == 1
+        with run_archiver(cluster, url, "--keep=1s"):
+            wait_until(lambda: not find_objects_with_value(url, value))
+        run_tideline("archive", "verify", url)

@@ -1,0 +1,156 @@
+"""Backups and archivers while an S3 server misbehaves."""
+
+import base64
+import hashlib
+import itertools
+import os
+import threading
+
+import pytest
+from archive_support import (
+    CLUSTER_OPTIONS,
+    connect_client,
+    count_spooled_shards,
+    is_restorable,
+    read_snapshot,
+    read_status,
+    run_archiver,
+    run_cluster,
+    run_tideline,
+    send_payments,
+    stop_archiver,
+    wait_until,
+)
+from s3_mock import S3Mock
+
+URL = "s3://backups/payments"
+SHARD_COUNT = 2
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("s3"), *CLUSTER_OPTIONS, shard_count=SHARD_COUNT) as cluster:
+        cluster.run_command("put", "tokyo/a", "name", "Alice", "--timeout=120")
+        yield cluster
+
+
+@pytest.fixture
+def server(monkeypatch):
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    with S3Mock() as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.endpoint)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "id")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+        monkeypatch.setenv("no_proxy", "127.0.0.1")
+        yield server
+        server.shutdown()
+
+
+def run_restore(directory, expected_status=0):
+    return run_tideline("restore", "--from", URL, "--dir", directory / "new", expected_status=expected_status)
+
+
+def test_a_truncated_list_without_a_token_is_an_error(cluster, server, tmp_path):
+    server.max_page_size = 1
+    for _ in range(2):
+        cluster.run_command("backup", "--to", URL)
+    server.sends_continuation_tokens = False
+    assert "ListObjectsV2" in run_restore(tmp_path, expected_status=1)
+
+
+@pytest.mark.parametrize("is_listed_as_offline", [True, False])
+def test_a_backup_writes_unreadable_tables_again(cluster, server, tmp_path, is_listed_as_offline):
+    cluster.run_command("backup", "--to", URL)
+    tables = {key: server.objects[key] for key in server.objects if "/table/" in key}
+
+    def refuse_old_tables(request):
+        if request.command == "GET" and request.key in tables:
+            return (403, "InvalidObjectState") if server.objects[request.key] == tables[request.key] else None
+
+    if is_listed_as_offline:
+        server.offline_keys = set(tables)
+        assert "storage class" in run_tideline("archive", "status", URL, expected_status=1)
+    else:
+        server.find_error = refuse_old_tables
+    cluster.run_command("backup", "--to", URL)
+    run_restore(tmp_path)
+
+
+def test_backup_and_restore_outlast_throttling(cluster, server, tmp_path):
+    def throttle_first_table(attempt_count):
+        attempts, keys = itertools.count(), []
+
+        def find_error(request):
+            if "/table/" in request.key:
+                keys.append(request.key)
+                if request.key == keys[0] and next(attempts) < attempt_count:
+                    return 503, "SlowDown"
+
+        server.find_error = find_error
+
+    throttle_first_table(6)
+    cluster.run_command("backup", "--to", URL)
+    throttle_first_table(6)
+    run_restore(tmp_path)
+
+
+def test_uploads_have_a_checksum_and_use_the_standard_variables(cluster, server, monkeypatch):
+    def check_request(request):
+        checksum = base64.b64encode(hashlib.md5(request.body).digest()).decode()
+        if request.command == "PUT" and request.headers["Content-MD5"] != checksum:
+            return 400, "InvalidRequest"
+        return None if "/eu-west-1/s3/" in request.headers["Authorization"] else (400, "WrongRegion")
+
+    server.find_error = check_request
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", server.endpoint)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"{server.endpoint}/other-service")
+    monkeypatch.setenv("AWS_DEFAULT_REGION", "eu-west-1")
+    cluster.run_command("backup", "--to", URL)
+    assert "payments/cluster" in server.objects
+
+
+@pytest.mark.parametrize("error", [(503, "ServiceUnavailable"), (400, "ExpiredToken")])
+def test_an_archiver_that_starts_during_an_outage_leaves_no_gap(cluster, server, error):
+    name = error[1]
+    with run_archiver(cluster, URL, name=name) as archiver:
+        wait_until(lambda: read_status(URL)["restorable"])
+        stop_archiver(archiver)
+    server.find_error = lambda request: error
+    with connect_client(cluster) as client:
+        send_payments(client, range(10))
+        with run_archiver(cluster, URL, name=name) as archiver:
+            token = read_snapshot(client)[0]
+            wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
+            assert name in archiver.read_log()
+    server.find_error = lambda request: None
+    with run_archiver(cluster, URL, name=name) as archiver:
+        wait_until(lambda: is_restorable(URL, token))
+        # The spool had all epochs, so none came from a repair.
+        assert "which the archive lacked" not in archiver.read_log()
+    assert len(read_status(URL)["restorable"]) == 1
+
+
+def test_an_archiver_stops_with_an_error_while_the_server_hangs(cluster, server):
+    is_released = threading.Event()
+    with run_archiver(cluster, URL) as archiver:
+        wait_until(lambda: read_status(URL)["restorable"])
+        server.find_error = lambda request: is_released.wait() and None
+        try:
+            stop_archiver(archiver, expected_status=1)
+        finally:
+            is_released.set()
+        assert "the archive has not taken the log" in archiver.read_log()
+
+
+def test_status_reports_a_prune_that_keeps_failing(cluster, server):
+    def list_problems():
+        return read_status(URL).get("problems")
+
+    server.find_error = lambda request: (403, "AccessDenied") if request.command == "DELETE" else None
+    with run_archiver(cluster, URL, "--base-interval=1s", "--keep=1s", name="pruner"):
+        wait_until(list_problems)
+        error = run_tideline("archive", "status", URL, "--max-age=1h", expected_status=1)
+        assert "task prune has been failing" in error and "AccessDenied" in error
+        server.find_error = lambda request: None
+        wait_until(lambda: list_problems() == [])
