@@ -32,9 +32,6 @@ Forwarder::Forwarder(const EmulatorOptions& options, std::vector<net::SocketAddr
       poller_(kBatchPeriod),
       listen_addresses_(std::move(listen_addresses)),
       destinations_(std::move(destinations)) {
-  for (Destination& destination : destinations_) {
-    poller_.add_descriptor(destination.proxy_socket.get_descriptor());
-  }
   apply_rules(options.base_rules);
   thread_ = std::jthread([this](const std::stop_token& stop) { run_loop(stop); });
   pthread_setname_np(thread_.native_handle(), "emulator");
@@ -48,11 +45,9 @@ Forwarder::~Forwarder() {
 void Forwarder::add_node(const net::SocketAddress& listen_address, std::optional<Destination> destination) {
   const std::lock_guard lock(mutex_);
   listen_addresses_.push_back(listen_address);
-  if (destination) {
-    poller_.add_descriptor(destination->proxy_socket.get_descriptor());
-    destinations_.push_back(*std::move(destination));
-  }
+  if (destination) destinations_.push_back(*std::move(destination));
   for (Destination& entry : destinations_) entry.create_links(options_);
+  poller_.wake_thread();
 }
 
 void Forwarder::apply_rules(std::span<const LinkRule> rules) {
@@ -74,9 +69,13 @@ void Forwarder::apply_rules(std::span<const LinkRule> rules) {
 
 void Forwarder::run_loop(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1);
+  size_t polled_count = 0;
   for (Time receive_time; !stop.stop_requested();) {
     const Time period_end_time = read_monotonic_clock() + kBatchPeriod;
     std::unique_lock lock(mutex_);
+    // Only this thread may change the poller, which it uses without the lock.
+    for (; polled_count < destinations_.size(); ++polled_count)
+      poller_.add_descriptor(destinations_[polled_count].proxy_socket.get_descriptor());
     Time next_delivery_time = deliver_batches();
     // Arrivals wait in their sockets while none of them can be due before the thread next runs.
     const auto can_ignore_arrivals = [&] {

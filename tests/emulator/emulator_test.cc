@@ -57,6 +57,19 @@ TEST_F(EmulatorTest, DelayedDatagramArrivesAfterSenderHasClosed) {
   EXPECT_GE(read_monotonic_clock() - start, 50ms - 10us);
 }
 
+// ThreadSanitizer reports it if the threads share the list of polled sockets.
+TEST_F(EmulatorTest, DeliversToNodesThatAreAddedWhileItWaits) {
+  for (const std::string& proxy_address : find_free_addresses(12)) {
+    const UdpSocket& socket = sockets_.emplace_back(bind_loopback_socket());
+    const std::string name = "added" + std::to_string(sockets_.size());
+    ASSERT_TRUE(
+        client_.add_node({name, "west", socket.get_local_address().format_text(), proxy_address}).ok());
+    sockets_[1].send_batches(
+        std::array{DatagramBatch{SocketAddress::resolve_address(proxy_address).value(), name, name.size()}});
+    EXPECT_EQ(receive_datagrams(sockets_.size() - 1), name);
+  }
+}
+
 TEST_F(EmulatorTest, BlockedDirectionDropsDatagramsInFlight) {
   ASSERT_TRUE(client_.set_rule({.name = "fault", .from = "east", .delay = 60s}).ok());
   send_datagram(0, "in flight");
