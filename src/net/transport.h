@@ -57,6 +57,8 @@ struct TransportOptions {
   bool use_error_correction = true;
   // Runs like a FrameHandler, for each datagram of a session that is authentic and new.
   std::function<void(NodeId sender)> on_datagram = [](NodeId /*sender*/) {};
+  // Runs like a FrameHandler when a session follows an earlier one, whose frames may have been lost.
+  std::function<void(NodeId peer)> on_new_session = [](NodeId /*peer*/) {};
   // Returns when the transport's thread next reads its socket and sends, while it is busy.
   std::function<Time(Time now)> get_next_poll_time = [](Time now) { return now + kTransportBatchPeriod; };
 };

@@ -322,10 +322,16 @@ void Gateway::on_new_term(ShardId shard, bool follows_handover) {
   explainer_.record_new_term(shard, context_.clock.now);
   if (!follows_handover) on_successor(shard);
   // A send that was held or forwarded during the change needs time to reach the new leader and its decider.
-  const Duration grace_period = 2 * context_.cluster_view.get_max_normal_round_trip() +
-                                2 * context_.options.heartbeat_interval +
-                                (follows_handover ? context_.options.lock_timeout : Duration(0));
-  term_changes_.push_back({shard, first_id_ + sends_.size(), context_.clock.now + grace_period});
+  const Duration grace_period =
+      context_.get_transit_timeout() + (follows_handover ? context_.options.lock_timeout : Duration(0));
+  disruptions_.push_back({[shard](ShardId origin) { return origin == shard; }, first_id_ + sends_.size(),
+                          context_.clock.now + grace_period});
+}
+
+void Gateway::on_route_change(NodeId node) {
+  disruptions_.push_back(
+      {[this, node](ShardId origin) { return context_.cluster_view.get_leader(origin).node == node; },
+       first_id_ + sends_.size(), context_.clock.now + context_.get_transit_timeout()});
 }
 
 Time Gateway::run_timers() {
@@ -337,14 +343,14 @@ Time Gateway::run_timers() {
     }
   }
   Time next_deadline = Time::max();
-  std::erase_if(term_changes_, [&](const TermChange& change) {
-    if (change.deadline > context_.clock.now) {
-      next_deadline = std::min(next_deadline, change.deadline);
+  std::erase_if(disruptions_, [&](const Disruption& disruption) {
+    if (disruption.deadline > context_.clock.now) {
+      next_deadline = std::min(next_deadline, disruption.deadline);
       return false;
     }
-    for (uint64_t id = first_id_; id < change.end_id; ++id) {
+    for (uint64_t id = first_id_; id < disruption.end_id; ++id) {
       Send* send = sends_[id - first_id_].get();
-      if (send != nullptr && !send->is_decided && send->origin == change.origin)
+      if (send != nullptr && !send->is_decided && disruption.is_affected(send->origin))
         finish_send(*send, make_unknown_answer(Cause::kLeaderChanged));
     }
     return true;

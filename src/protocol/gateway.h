@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -41,6 +42,9 @@ class Gateway final : public LocalGateway {
   // Another node is about to lead `shard`. If the present leader's node is silent, the sends that went there
   // without any report end as unknown, so that their resends reach the successor as it takes over.
   void on_successor(ShardId shard);
+  // Messages to or from `node` may have been lost, so the sends that started there and stay undecided end as
+  // unknown.
+  void on_route_change(NodeId node);
   // Gives up on overdue sends, and aborts those whose origin's prepare is lost. Returns when to call it
   // again.
   Time run_timers();
@@ -82,9 +86,10 @@ class Gateway final : public LocalGateway {
     // Null until a WaitReport arrives.
     std::unique_ptr<WaitList> waits;
   };
-  // Sends to `origin` with ids below end_id are unknown unless they are decided by `deadline`.
-  struct TermChange {
-    ShardId origin = 0;
+  // The sends with ids below end_id whose origin is_affected are unknown unless they are decided by
+  // `deadline`.
+  struct Disruption {
+    std::function<bool(ShardId origin)> is_affected;
     uint64_t end_id = 0;
     Time deadline;
   };
@@ -120,7 +125,7 @@ class Gateway final : public LocalGateway {
   RingQueue<std::pair<Time, uint64_t>> proof_deadlines_;
   uint64_t pending_count_ = 0;
   MemoryPool& result_pool_;
-  std::vector<TermChange> term_changes_;
+  std::vector<Disruption> disruptions_;
   SendExplainer explainer_;
   uint64_t checked_table_count_ = 0;
 };

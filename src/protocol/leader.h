@@ -52,6 +52,11 @@ class Leader : private OpenRecordVisitor {
     participant_.on_new_term(shard, term);
     decider_.on_new_term();
   }
+  // Messages to or from `node` may have been lost.
+  void on_route_change(NodeId node) {
+    participant_.on_route_change(node);
+    decider_.on_route_change(node);
+  }
 
   // Returns what the shard lacks for a new transaction, or reserves its memory and returns Cause::kNone.
   Cause admit_transaction(size_t byte_count) { return admission_.admit_transaction(byte_count); }

@@ -9,6 +9,7 @@
 #include "protocol/gateway.h"
 #include "protocol/messages/registry.h"
 #include "protocol/messaging/packet_router.h"
+#include "protocol/messaging/route_monitor.h"
 #include "protocol/replica.h"
 #include "protocol/replica_schedule.h"
 #include "protocol/replication/arbiters.h"
@@ -226,6 +227,7 @@ class Worker::State {
   RestartReadiness restart_readiness;
   PieceThrottle piece_throttle;
   ReplicaSchedule schedule;
+  RouteMonitor route_monitor{2 * services.options.heartbeat_interval};
   DiskSpace disk_space = DiskSpace::kSufficient;
 
  private:
@@ -722,6 +724,16 @@ void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clo
   state_->services.cluster_view.set_links(links);
   state_->cluster_clock = clock;
   state_->schedule.activate_all_replicas();
+  for (const NodeId node : state_->route_monitor.update_routes(links, state_->services.clock.now)) {
+    state_->gateway.on_route_change(node);
+    for (const auto& replica : state_->replicas) {
+      if (Leader* leader = replica->get_leader()) leader->on_route_change(node);
+    }
+  }
+}
+
+void Worker::record_new_session(NodeId peer) {
+  state_->route_monitor.record_new_session(peer, state_->services.clock.now);
 }
 
 Time Worker::finish_iteration() { return state_->finish_iteration(); }

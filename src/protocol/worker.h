@@ -64,6 +64,8 @@ class Worker {
   void set_replica_shares(const ProtocolOptions& options);
   // `links` is indexed by NodeId.
   void set_links(std::span<const LinkState> links, const ClusterClock& clock);
+  // The transport has replaced its session with `peer`, and has dropped the frames of the previous one.
+  void record_new_session(NodeId peer);
   // Polls the log and the stores, runs timers, seals epochs and sends packets. Returns the next deadline.
   Time finish_iteration();
 

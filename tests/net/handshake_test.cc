@@ -384,6 +384,16 @@ TEST_F(HandshakeTest, ReplayedHellosDoNotPreventHandshake) {
   }
 }
 
+TEST_F(HandshakeTest, ReportsOnlyASessionThatFollowsAnother) {
+  std::vector<NodeId> peers;
+  get_options(0).on_new_session = [&](NodeId peer) { peers.push_back(peer); };
+  connect_nodes();
+  EXPECT_THAT(peers, testing::IsEmpty());
+  start_node(1);
+  run_for(5s);
+  EXPECT_THAT(peers, testing::ElementsAre(1));
+}
+
 TEST_F(HandshakeTest, SessionEndsWhenCertificateExpires) {
   enable_tls();
   connect_nodes();

@@ -67,6 +67,7 @@ void PeerLink::record_send_error(const SocketAddress& address, int error, Time n
 }
 
 void PeerLink::start_session(SessionKeys keys) {
+  if (was_ever_connected_) options_.on_new_session(peer_);
   session_expiry_time_ = keys.expiry_time;
   session_peer_chain_ = std::move(keys.peer_chain);
   statistics_.negotiated_version = keys.version;

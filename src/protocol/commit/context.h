@@ -21,6 +21,11 @@ struct CommitContext {
   Time get_resend_deadline(ShardId shard) const {
     return clock.now + 4 * options.heartbeat_interval + 2 * cluster_view.get_round_trip_to_leader(shard);
   }
+  // Returns how long a send that waits for no lock needs to reach its origin and its decider, and to be
+  // reported.
+  Duration get_transit_timeout() const {
+    return 2 * cluster_view.get_max_normal_round_trip() + 2 * options.heartbeat_interval;
+  }
   // Returns the clock that the stamps of all shards have about reached.
   uint64_t get_cluster_clock() const { return std::max(clock.wall_clock, cluster_view.get_highest_clock()); }
   // Makes later stamps of this worker, and of those that it sends transactions to, exceed `stamp_clock`.

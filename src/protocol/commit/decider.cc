@@ -155,6 +155,23 @@ void Decider::on_new_term() {
   }
 }
 
+void Decider::on_route_change(NodeId node) {
+  const auto is_led_there = [&](ShardId shard) {
+    return context_.cluster_view.get_leader(shard).node == node;
+  };
+  IntrusiveList<PendingAttempt, PendingAttempt> affected;
+  for (auto next = incomplete_.begin(); next != incomplete_.end();) {
+    PendingAttempt& pending = *next++;
+    if (!is_led_there(pending.attempt.id.origin) &&
+        std::ranges::none_of(pending.other_voters, is_led_there, &ExpectedVoter::shard))
+      continue;
+    pending.deadline = std::min(pending.deadline, context_.clock.now + context_.get_transit_timeout());
+    pending.ListHook<PendingAttempt>::unlink();
+    affected.push_back(pending);
+  }
+  incomplete_.splice(incomplete_.begin(), affected);
+}
+
 void Decider::advance_attempt(PendingAttempt& pending) {
   if (awaits_failed_leader(pending)) return abort_attempt(pending, Cause::kLeaderChanged);
   pending.charge.set_bytes(pending.tally.get_result_bytes() +

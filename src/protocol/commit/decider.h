@@ -39,6 +39,8 @@ class Decider {
                          const ExpectedVoters& voters, Reservation reservation);
   // Aborts the attempts whose piece or votes a failed leader may have lost.
   void on_new_term();
+  // Shortens the deadlines of the attempts whose piece or votes come from `node`.
+  void on_route_change(NodeId node);
   void handle_prepare_reply(const PrepareReply& message);
   void handle_query(const DecisionQuery& query);
   void run_timers();

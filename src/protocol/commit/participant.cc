@@ -275,12 +275,21 @@ void Participant::send_query(Prepared& prepared) {
 }
 
 void Participant::on_new_term(ShardId shard, Term term) {
+  send_queries(
+      [&](const Attempt& attempt) { return attempt.decider == shard && attempt.decider_term < term; });
+}
+
+void Participant::on_route_change(NodeId node) {
+  send_queries(
+      [&](const Attempt& attempt) { return context_.cluster_view.get_leader(attempt.decider).node == node; });
+}
+
+void Participant::send_queries(absl::FunctionRef<bool(const Attempt&)> is_selected) {
   apply_decisions();
   std::vector<Prepared*> affected;
   for (PreparedList* list : {&querying_, &waiting_, &reading_}) {
     for (Prepared& prepared : *list) {
-      if (prepared.attempt.decider == shard && prepared.attempt.decider_term < term)
-        affected.push_back(&prepared);
+      if (is_selected(prepared.attempt)) affected.push_back(&prepared);
     }
   }
   for (Prepared* prepared : affected) send_query(*prepared);

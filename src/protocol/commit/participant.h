@@ -88,6 +88,8 @@ class Participant {
 
   // Asks about the attempts that earlier terms of `shard` were to decide.
   void on_new_term(ShardId shard, Term term);
+  // Asks about the attempts that the leaders on `node` decide.
+  void on_route_change(NodeId node);
   void run_timers();
   size_t get_prepared_count() const { return prepared_.get_size(); }
   bool is_withholding_messages_for(ShardId decider) const;
@@ -117,6 +119,7 @@ class Participant {
   // Moves `prepared` to waiting_ or reading_.
   void await_decision(Prepared& prepared);
   void send_query(Prepared& prepared);
+  void send_queries(absl::FunctionRef<bool(const Attempt&)> is_selected);
   void release_overdue_reads();
   void prefetch_decided_objects() const;
   void finish_attempt(const Decision& decision);

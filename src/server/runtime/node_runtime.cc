@@ -311,6 +311,11 @@ void NodeRuntime::start_workers() {
   wake_frontends();
 }
 
+void NodeRuntime::record_new_session(NodeId peer) {
+  for (const auto& driver : workers_)
+    driver->post_task([peer](Worker& worker) { worker.record_new_session(peer); });
+}
+
 void NodeRuntime::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
   for (const auto& driver : workers_) {
     driver->post_task([links = std::vector(links.begin(), links.end()), clock](Worker& worker) {

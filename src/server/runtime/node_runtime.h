@@ -100,6 +100,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   // Counts this start in the node record.
   void save_start_count();
   void update_links(std::span<const LinkState> links, const ClusterClock& clock) override;
+  void record_new_session(NodeId peer) override;
   void deliver_packets(const std::shared_ptr<PacketBatch>& batch) override {
     route_packets(batch, std::nullopt);
   }

@@ -35,6 +35,10 @@ absl::Status PeerExchange::start_exchange(const SessionConfig& session_config,
   sessions_ = std::make_unique<PeerSessions>(session_config, host, read_monotonic_clock());
   scheduler_.emplace(*session_config.topology, session_config.node, limits_.frame_spacing);
   transport_options.on_datagram = [this](NodeId sender) { heard_peers_.insert(sender); };
+  transport_options.on_new_session = [this](NodeId peer) {
+    const std::lock_guard lock(sessions_mutex_);
+    if (is_receiving_) listener_.record_new_session(peer);
+  };
   const std::lock_guard lock(inputs_mutex_);
   auto transport = Transport::create_transport(
       std::move(transport_options), [this](std::vector<IncomingFrame>& frames) { receive_frames(frames); },

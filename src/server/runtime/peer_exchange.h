@@ -29,6 +29,7 @@ class PeerListener {
   virtual void start_workers() = 0;
   virtual void receive_topology(std::string_view bytes) = 0;
   virtual void update_links(std::span<const LinkState> links, const ClusterClock& clock) = 0;
+  virtual void record_new_session(NodeId peer) = 0;
   virtual void deliver_packets(const std::shared_ptr<PacketBatch>& batch) = 0;
 };
 
