@@ -79,6 +79,15 @@ TEST(PermissionsTest, PageNeedsAGrantForItsWholePrefix) {
   EXPECT_EQ(find_page_denial(""), R"("shop" has no grant to read all partitions)");
 }
 
+TEST(PermissionsTest, PinNeedsAGrantToRead) {
+  for (const ReadMode mode : {ReadMode::kFresh, ReadMode::kPinned}) {
+    const Transaction pin{.read_options = {.mode = mode}};
+    EXPECT_EQ(find_denial(Permissions({"shop", {"tokyo/"}, {}}, std::nullopt), pin), "");
+    EXPECT_THAT(find_denial(Permissions({"shop", {}, {""}}, std::nullopt), pin),
+                testing::HasSubstr("to pin a snapshot"));
+  }
+}
+
 TEST(RepeatFilterTest, AdmitsEachKeyOncePerMinuteAndCountsTheRest) {
   RepeatFilter filter;
   EXPECT_EQ(filter.admit_event("a", Time(0s)), 0);

@@ -81,6 +81,10 @@ absl::Status Permissions::check_site_prefix(std::string_view partition) const {
 
 absl::Status Permissions::check_transaction(const Transaction& transaction) const {
   if (transaction.read_options.has_page()) return check_read(transaction.read_options.page.partition_prefix);
+  // A snapshot read without operations pins a snapshot, which keeps old versions and delays purges.
+  if (transaction.operations.empty() && readable_.is_empty())
+    return absl::PermissionDeniedError(
+        fmt::format("{:?} has no grant to read, and so to pin a snapshot", name_));
   if (is_probe(transaction)) return absl::OkStatus();
   bool has_write = false;
   for (size_t index = 0; index < transaction.operations.size(); ++index) {

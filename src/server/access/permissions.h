@@ -20,6 +20,7 @@ class PrefixSet {
 
   // True if `text` starts with one of the prefixes.
   bool matches_text(std::string_view text) const;
+  bool is_empty() const { return prefixes_.empty(); }
 
  private:
   // Ascending. None starts with another, so only the last one that is not above a text can match it.
