@@ -13,10 +13,20 @@ namespace {
 constexpr size_t kMaxHeaderEndOffset = size_t{1} << 20;
 constexpr uint64_t kMaxHeaderLineNumber = 100;
 
-// Returns a header without columns if `line` is malformed with this delimiter.
-CsvHeader parse_header(std::string_view line, char delimiter, uint64_t line_number) {
+// Returns `text` up to its first line break outside quotes.
+std::string_view find_first_record(std::string_view text) {
+  bool is_quoted = false;
+  const auto* const end = std::ranges::find_if(text, [&](char character) {
+    is_quoted ^= character == '"';
+    return !is_quoted && (character == '\r' || character == '\n');
+  });
+  return {text.begin(), end};
+}
+
+// Returns a header without columns if `text` is malformed with this delimiter.
+CsvHeader parse_header(std::string_view text, char delimiter, uint64_t line_number) {
   CsvHeader header{.delimiter = delimiter, .line_number = line_number};
-  std::istringstream input{std::string(line)};
+  std::istringstream input{std::string(text)};
   try {
     read_csv_records(input, delimiter, line_number, [&](const CsvRecord& record) {
       for (const std::string_view field : record.fields)
@@ -54,9 +64,9 @@ CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& r
   ptrdiff_t best_match_count = 0;
   std::string_view text = remove_byte_order_mark(prefix);
   for (uint64_t line_number = 1; line_number <= kMaxHeaderLineNumber && !text.empty(); ++line_number) {
-    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    const std::string_view record = find_first_record(text);
     for (const char delimiter : {',', ';', '\t', '|'}) {
-      CsvHeader header = parse_header(line, delimiter, line_number);
+      CsvHeader header = parse_header(record, delimiter, line_number);
       const ptrdiff_t match_count = std::ranges::count_if(
           required_names, [&](const std::string& name) { return header.find_column(name).has_value(); });
       if (match_count <= best_match_count) continue;
@@ -64,7 +74,8 @@ CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& r
       best_header = std::move(header);
     }
     if (best_match_count == std::ssize(required_names)) break;
-    text.remove_prefix(line.size());
+    // A title may have an unbalanced quote, so the next candidate starts on the next line.
+    text.remove_prefix(std::min(text.size(), text.find_first_of("\r\n")));
     if (text.starts_with('\r')) text.remove_prefix(1);
     if (text.starts_with('\n')) text.remove_prefix(1);
   }

@@ -1,4 +1,4 @@
-// The line of a CSV file that names its columns. Spreadsheets may save a title above it.
+// The record of a CSV file that names its columns. Spreadsheets may save a title above it.
 #pragma once
 
 #include <istream>
@@ -19,8 +19,8 @@ struct CsvHeader {
   size_t require_column(const std::string& name, const std::string& hint = "") const;
 };
 
-// Returns the first line that has all of `required_names`, and seeks `input` to its start. Throws InputError,
-// which ends with `hint` if a column is missing.
+// Returns the first record that has all of `required_names`, and seeks `input` to its start. Throws
+// InputError, which ends with `hint` if a column is missing.
 CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& required_names,
                           const std::string& hint = "");
 

@@ -1,28 +1,17 @@
 #include "import/csv_reader.h"
 
-#include <absl/strings/match.h>
-
-#include <algorithm>
-#include <regex>
-
 #include "import/csv_header.h"
+#include "import/csv_keys.h"
 #include "import/csv_records.h"
+#include "import/csv_totals.h"
 
 namespace tideline {
 namespace {
 
 using Kind = client::Value::Kind;
 
-bool is_total_label(std::string_view text) {
-  static constexpr absl::string_view kLabels[] = {"total", "totals", "grand total", "sum"};
-  return std::ranges::any_of(kLabels, [&](absl::string_view label) {
-    return absl::EqualsIgnoreCase({text.data(), text.size()}, label);
-  });
-}
-
-void read_data_records(std::istream& input, const CsvHeader& header, size_t partition_index,
+void read_data_records(std::istream& input, const CsvHeader& header,
                        absl::FunctionRef<void(const CsvRecord&)> visit_record) {
-  uint64_t total_line_number = 0;
   read_csv_records(input, header.delimiter, header.line_number, [&](const CsvRecord& record) {
     if (record.line_number == header.line_number) return;
     // Even an additional empty field is an error: in "a,1,234," the amount has an unquoted delimiter.
@@ -30,33 +19,14 @@ void read_data_records(std::istream& input, const CsvHeader& header, size_t part
       throw InputError(record.line_number, fmt::format("the record has {} fields, expected {}",
                                                        record.fields.size(), header.column_names.size()));
     }
-    total_line_number =
-        is_total_label(trim_whitespace(record.fields[partition_index])) ? record.line_number : 0;
     visit_record(record);
   });
-  // A spreadsheet's line of totals would become an account that doubles the money.
-  if (total_line_number != 0)
-    throw InputError(total_line_number,
-                     "the last record is a total; delete it, or move it up if it is a partition");
 }
 
 void set_value(InputRow& row, Kind kind, std::string_view text, std::string_view column_name) {
   row.kind = kind;
   row.integer = kind == Kind::kInteger ? parse_input_integer(text, column_name, row.line_number) : 0;
   row.bytes = kind == Kind::kInteger ? std::string_view() : text;
-}
-
-// A spreadsheet rounds a long number when it saves it in scientific notation, so distinct keys would merge.
-std::string_view parse_key(std::string_view field, std::string_view column_name, uint64_t line_number) {
-  constexpr size_t kMaxNumberBytes = 32;
-  static const std::regex pattern(R"(-?[0-9]([.,][0-9]+)?[Ee]\+[0-9]+)");
-  const std::string_view key = trim_whitespace(field);
-  if (key.size() > kMaxNumberBytes || key.find('+') == std::string_view::npos ||
-      !std::regex_match(key.begin(), key.end(), pattern))
-    return key;
-  throw InputError(line_number, fmt::format("{} is {}, a number that a spreadsheet has rounded to scientific "
-                                            "notation; export the column again as text",
-                                            quote_input(column_name), quote_input(key)));
 }
 
 void read_row_records(std::istream& input, InputRowVisitor visit_row) {
@@ -69,9 +39,9 @@ void read_row_records(std::istream& input, InputRowVisitor visit_row) {
   const std::optional<size_t> bytes_index = header.find_column("bytes");
   if (!integer_index && !bytes_index)
     throw InputError(header.line_number, R"(expected a column "integer" or "bytes")");
-  read_data_records(input, header, partition_index, [&](const CsvRecord& record) {
-    InputRow row{{parse_key(record.fields[partition_index], "partition", record.line_number),
-                  parse_key(record.fields[item_index], "item", record.line_number)},
+  read_data_records(input, header, [&](const CsvRecord& record) {
+    InputRow row{{parse_csv_key(record.fields[partition_index], "partition", record.line_number),
+                  parse_csv_key(record.fields[item_index], "item", record.line_number)},
                  record.line_number};
     const std::string_view integer = integer_index ? trim_whitespace(record.fields[*integer_index]) : "";
     const std::string_view bytes = bytes_index ? record.fields[*bytes_index] : "";
@@ -92,8 +62,8 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
   std::vector<size_t> column_indexes;
   column_indexes.reserve(names.size());
   for (const std::string& name : names) column_indexes.push_back(header.require_column(name));
-  read_data_records(input, header, column_indexes.back(), [&](const CsvRecord& record) {
-    InputRow row{{parse_key(record.fields[column_indexes.back()], names.back(), record.line_number)},
+  read_data_records(input, header, [&](const CsvRecord& record) {
+    InputRow row{{parse_csv_key(record.fields[column_indexes.back()], names.back(), record.line_number)},
                  record.line_number};
     for (size_t index = 0; index < item_count; ++index) {
       const Kind kind = index < mapping.integer_columns.size() ? Kind::kInteger : Kind::kBytes;
@@ -109,8 +79,17 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
 }  // namespace
 
 void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
-  if (mapping.partition_column.empty()) return read_row_records(input, visit_row);
-  read_partition_records(input, mapping, visit_row);
+  TotalDetector total_detector;
+  const auto visit_checked_row = [&](const InputRow& row) {
+    total_detector.add_row(row);
+    visit_row(row);
+  };
+  if (mapping.partition_column.empty()) {
+    read_row_records(input, visit_checked_row);
+  } else {
+    read_partition_records(input, mapping, visit_checked_row);
+  }
+  total_detector.finish_input();
 }
 
 }  // namespace tideline

@@ -14,6 +14,31 @@ namespace {
 
 uint64_t hash_key(const InputRow& row) { return hash_bytes(row.item, hash_keyed(row.partition)); }
 
+// Shows that keys are unique with one hash for each partition instead of each row, because an export may have
+// far more rows than memory holds hashes.
+class PartitionRuns {
+ public:
+  void add_row(const InputRow& row) {
+    if (row.partition != partition_ || row.item <= item_) {
+      partition_ = row.partition;
+      partition_hashes_.push_back(hash_keyed(row.partition));
+    }
+    item_ = row.item;
+  }
+
+  // True if each partition has one run of ascending items.
+  bool are_partitions_unique() && {
+    std::vector<uint64_t> hashes = std::move(partition_hashes_);
+    boost::sort::spreadsort::integer_sort(hashes.begin(), hashes.end());
+    return std::ranges::adjacent_find(hashes) == hashes.end();
+  }
+
+ private:
+  std::string partition_;
+  std::string item_;
+  std::vector<uint64_t> partition_hashes_;
+};
+
 // Only the hashes of the keys fit in memory, so a repeated hash takes another pass over the file.
 void check_unique_keys(const InputFile& file, std::vector<uint64_t> key_hashes) {
   boost::sort::spreadsort::integer_sort(key_hashes.begin(), key_hashes.end());
@@ -62,11 +87,14 @@ void read_input_file(const InputFile& file, InputRowVisitor visit_row) {
 InputSummary validate_input_file(const InputFile& file, InputRowVisitor visit_row) {
   InputSummary summary;
   std::vector<uint64_t> key_hashes;
+  PartitionRuns export_runs;
   read_input_file(file, [&](const InputRow& row) {
     add_to_summary(row, summary);
-    if (!row.has_unique_key) key_hashes.push_back(hash_key(row));
+    row.is_from_export ? export_runs.add_row(row) : key_hashes.push_back(hash_key(row));
     visit_row(row);
   });
+  if (!std::move(export_runs).are_partitions_unique())
+    read_input_file(file, [&](const InputRow& row) { key_hashes.push_back(hash_key(row)); });
   check_unique_keys(file, std::move(key_hashes));
   return summary;
 }

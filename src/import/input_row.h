@@ -15,8 +15,9 @@ namespace tideline {
 struct InputRow : client::RowView {
   // Starts at 1.
   uint64_t line_number = 0;
-  // True if the file's format excludes a second row with this key.
-  bool has_unique_key = false;
+  // The file has the header of an export, whose partitions are consecutive and ascending unless it was
+  // edited.
+  bool is_from_export = false;
 };
 
 // The row's bytes are valid only during the call.

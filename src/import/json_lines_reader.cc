@@ -35,6 +35,7 @@ class LineParser {
   }
 
   void check_end() const {
+    if (line_number_ == 0) throw InputError(1, "the file is empty, as after a failed export");
     if (has_header_ && !has_trailer_) throw_error("the export is incomplete: it ends without its trailer");
   }
 
@@ -65,7 +66,7 @@ class LineParser {
 
   InputRow parse_row(simdjson::dom::object object) {
     constexpr std::string_view kBase64Suffix = "_base64";
-    InputRow row{.line_number = line_number_, .has_unique_key = has_header_};
+    InputRow row{.line_number = line_number_, .is_from_export = has_header_};
     const std::array<std::string_view*, kFieldCount> fields = {&row.partition, &row.item, &row.bytes};
     std::array<size_t, kFieldCount> member_counts{};
     for (const auto [name, value] : object) {

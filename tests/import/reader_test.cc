@@ -64,6 +64,25 @@ TEST(JsonLinesReader, RefusesAnIncompleteExport) {
               HasSubstr("line 3: expected the end of the file"));
 }
 
+TEST(JsonLinesReader, RefusesAnEmptyFileButNotAnEmptyExport) {
+  for (const char* const text : {"", "\xEF\xBB\xBF\r\n"})
+    EXPECT_THAT(read_error(kJsonLines, text), HasSubstr("the file is empty"));
+  EXPECT_THAT(read_rows(kJsonLines, kExportHeader + R"({"row_count":0})"), ElementsAre());
+}
+
+TEST(JsonLinesReader, RefusesARepeatedKeyInAnExport) {
+  const std::string earlier_item = R"({"partition":"p","item":"a","integer":"1"})";
+  const std::string other_partition = R"({"partition":"q","item":"i","integer":"1"})";
+  EXPECT_THAT(read_error(kJsonLines, kExportHeader + kJsonRow + kJsonRow + R"({"row_count":2})"),
+              HasSubstr(R"(line 3: item "i" of partition "p" is also on line 2)"));
+  for (const std::string& row : {earlier_item, other_partition}) {
+    const std::string start = kExportHeader + kJsonRow + row + "\n";
+    EXPECT_EQ(read_rows(kJsonLines, start + R"({"row_count":2})").size(), 2);
+    EXPECT_THAT(read_error(kJsonLines, start + kJsonRow + R"({"row_count":3})"),
+                HasSubstr("is also on line 2"));
+  }
+}
+
 TEST(JsonLinesReader, NamesTheLineAndTheCauseOfABadRow) {
   const std::pair<std::string, std::string> cases[] = {
       {R"({"partition":"q","item":"i")", "expected one JSON object"},
@@ -144,6 +163,45 @@ TEST(CsvReader, RefusesAKeyThatASpreadsheetHasRounded) {
 TEST(CsvReader, RefusesATotalBelowRows) {
   EXPECT_THAT(read_error(kRowCsv, "partition,item,integer\na,balance,5\nTotal,,5\n"),
               HasSubstr("line 3: the last record is a total"));
+}
+
+TEST(CsvReader, RefusesTheCommonFormsOfATotal) {
+  const std::string header = "account,balance,name\n";
+  for (const char* const record :
+       {"Total:,7,", "GRAND TOTAL,7,", "Summe,7,", "合計,7,", "Total,7,\nCreated on Monday,,",
+        "Subtotal,7,\nc,1,", "Total,140,\nc,1,", "Tokyo Total,140,\nc,1,", "Total (2 accounts),140,"}) {
+    EXPECT_THAT(read_error(kAccountCsv, header + "a,100,\nb,40,\n" + record),
+                testing::ContainsRegex("line 4: the (last )?record is a total"))
+        << record;
+  }
+  EXPECT_THAT(read_error(kAccountCsv, header + "Total,140,\na,100,\nb,40,"),
+              HasSubstr("line 2: the first record is a total"));
+}
+
+TEST(CsvReader, KeepsAnAccountThatOnlyResemblesATotal) {
+  EXPECT_EQ(read_rows(kAccountCsv, "account,balance,name\na,1,\nsum,2,\nsummer,3,\nTotal Energies,4,").size(),
+            4);
+}
+
+TEST(CsvReader, RefusesAKeyWithAnInvisibleCharacterOrAFormulaError) {
+  const std::string header = "account,balance,name\n";
+  for (const std::string character : {"\u00A0", "\uFEFF", "\u200B", "\u202F", "\u00AD", "\u2028", "\x01"}) {
+    EXPECT_THAT(read_error(kAccountCsv, header + "alice" + character + ",1,"),
+                HasSubstr("invisible character at byte 6"));
+    EXPECT_THAT(read_error(kRowCsv, "partition,item,integer\np," + character + "i,1"),
+                HasSubstr("invisible character at byte 1"));
+  }
+  for (const std::string key : {"#N/A", "#REF!", "#NAME?", "#####"})
+    EXPECT_THAT(read_error(kAccountCsv, header + key + ",1,"),
+                HasSubstr("the error of a spreadsheet's formula"));
+  EXPECT_THAT(read_rows(kAccountCsv, header + "#7 José 山田,1,\u00A0"),
+              ElementsAre("#7 José 山田|balance|1", "#7 José 山田|name|<\u00A0>"));
+}
+
+TEST(CsvReader, ReadsAHeaderWithAQuotedLineBreak) {
+  const std::string start = "A 5\" title\r\n\"Opened\r\non\",account,\"Credit\nlimit\",balance,name\r\n";
+  EXPECT_THAT(read_rows(kAccountCsv, start + "x,a,y,5,\r\n"), ElementsAre("a|balance|5"));
+  EXPECT_THAT(read_error(kAccountCsv, start + "x,a,y,1.5,\r\n"), HasSubstr("line 5: "));
 }
 
 TEST(CsvReader, TakesABlankFieldBesideAnIntegerAsEmpty) {
