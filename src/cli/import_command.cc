@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/data_command.h"
 #include "cli/standard_streams.h"
+#include "client/denial.h"
+#include "import/cluster_check.h"
 #include "import/importer.h"
 
 namespace tideline {
@@ -32,6 +34,46 @@ InputFormat select_format(const ImportArguments& arguments) {
   return is_csv ? InputFormat::kCsv : InputFormat::kJsonLines;
 }
 
+[[noreturn]] void exit_with_next_step(client::Result failure, const ImportOptions& options) {
+  if (failure.reject_reason == client::RejectReason::kReservedItem) {
+    exit_with_message(
+        ExitStatus::kRejected,
+        fmt::format(
+            "the import is incomplete: a row that is not marked as history has an item that ends like a "
+            "stamp, and would expire. If such rows are history, delete {} and pass --history PREFIX, "
+            "without --overwrite. That imports a key again if it has been deleted since",
+            options.progress_file.string()));
+  }
+  failure.message += "; the import is incomplete, ";
+  if (failure.outcome == client::Outcome::kExpired) {
+    failure.message +=
+        "and the cluster has forgotten its request ids; repeat the command with --renew-ids. That changes no "
+        "imported value, but writes a row again if its batch was unconfirmed and its key has been deleted "
+        "since";
+  } else if (failure.message.starts_with(client::kDenialMessagePrefix)) {
+    failure.outcome = client::Outcome::kInvalid;
+    failure.message += "repeat the command once the cluster permits all its rows";
+  } else {
+    failure.message += "repeat the command to resume it";
+  }
+  exit_with_failure(std::move(failure));
+}
+
+[[noreturn]] void exit_with_conflicts(const Conflicts& conflicts, const ImportOptions& options) {
+  for (const auto& [line_number, key] : conflicts.first_keys)
+    print_error(
+        fmt::format("{}: line {}: {} has another value", options.input.path.string(), line_number, key));
+  exit_with_message(
+      ExitStatus::kRejected,
+      conflicts.uncertain_row_count == 0
+          ? fmt::format("{} rows were not imported, because their keys exist with other values; a new import "
+                        "with --overwrite replaces them",
+                        conflicts.row_count)
+          : fmt::format("the import is complete, but the keys of {} rows have other values; the cluster no "
+                        "longer knows whether {} of them were imported first and changed later",
+                        conflicts.row_count, conflicts.uncertain_row_count));
+}
+
 void run_import_command(const DataArguments& data_arguments, const ImportArguments& arguments) {
   ImportOptions options = arguments.options;
   options.input.format = select_format(arguments);
@@ -41,28 +83,15 @@ void run_import_command(const DataArguments& data_arguments, const ImportArgumen
     options.topology = config->make_topology();
   options.report_progress = print_error;
 
-  ImportStatus status = run_import(options);
-  if (status.failure && status.failure->reject_reason == client::RejectReason::kReservedItem) {
-    exit_with_message(
-        ExitStatus::kRejected,
-        fmt::format("the import is incomplete: a row that is not marked as history has an item that ends "
-                    "like a stamp, "
-                    "and would expire. If such rows are history, delete {} and pass --history PREFIX",
-                    options.progress_file.string()));
+  ImportStatus status;
+  try {
+    status = run_import(options);
+  } catch (const ReservedItemError& error) {
+    exit_with_message(ExitStatus::kRejected, error.what());
   }
-  if (status.failure) {
-    status.failure->message += "; the import is incomplete, repeat the command to resume it";
-    exit_with_failure(std::move(*status.failure));
-  }
-  fmt::print("imported {} rows\n", status.imported_row_count);
-  if (status.conflicting_row_count == 0) return;
-  for (const auto& [line_number, key] : status.conflicts)
-    print_error(
-        fmt::format("{}: line {}: {} has another value", options.input.path.string(), line_number, key));
-  exit_with_message(ExitStatus::kRejected,
-                    fmt::format("{} rows were not imported, because their keys exist with other values; "
-                                "--overwrite replaces them",
-                                status.conflicting_row_count));
+  if (status.failure) exit_with_next_step(*std::move(status.failure), options);
+  fmt::print("imported {} rows\n", status.confirmed_row_count - status.conflicts.row_count);
+  if (status.conflicts.row_count > 0) exit_with_conflicts(status.conflicts, options);
 }
 
 }  // namespace
@@ -100,6 +129,8 @@ void add_import_command(CLI::App& app) {
       ->type_name("PREFIX")
       ->allow_extra_args(false);
   command.add_flag("--overwrite", arguments->options.overwrites, "Replace the values of existing keys");
+  command.add_flag("--renew-ids", arguments->options.renews_expired_ids,
+                   "Resume although the retention of request ids has ended");
   command
       .add_option("--progress", arguments->options.progress_file,
                   "State for resuming (default: FILE.progress)")

@@ -1,10 +1,14 @@
 #include "import/importer.h"
 
+#include "import/cluster_check.h"
+
 namespace tideline {
 namespace {
 
 constexpr std::chrono::seconds kReportInterval(1);
 constexpr uint64_t kRowsPerClockRead = 256;
+// ImportProgress::sent_batch_count is saved this far ahead, so that it takes few syncs.
+constexpr uint32_t kReservedBatchCount = 256;
 
 class ReportTimer {
  public:
@@ -23,10 +27,11 @@ class ReportTimer {
 // Ends the pass over the input. ImportStatus::failure has the cause.
 struct BatchFailure : std::exception {};
 
-InputSummary validate_input(const ImportOptions& options) {
+InputSummary validate_input(const ImportOptions& options, ClusterCheck& cluster_check) {
   ReportTimer timer;
   uint64_t row_count = 0;
-  return validate_input_file(options.input, [&](const InputRow& /*row*/) {
+  return validate_input_file(options.input, [&](const InputRow& row) {
+    cluster_check.add_row(row);
     if (++row_count % kRowsPerClockRead == 0 && timer.poll_expiry())
       options.report_progress(fmt::format("validated {} rows", row_count));
   });
@@ -64,32 +69,57 @@ void visit_batches(const InputFile& file, const ImportProgress& progress,
   }
 }
 
-}  // namespace
-
-ImportStatus run_import(const ImportOptions& options) {
-  ImportProgress progress = open_progress_file(options, validate_input(options));
+ImportStatus write_batches(const ImportOptions& options, ImportProgress& progress) {
   RowBatchWriter writer(options.client, progress);
   const auto save_progress = [&] {
     ImportStatus status = writer.get_status();
-    progress.confirmed = status.confirmed;
+    // The writer starts from the first batch if the cluster does not confirm the saved ones.
+    if (status.confirmed.batch_count >= progress.confirmed.batch_count) progress.confirmed = status.confirmed;
     write_progress_file(options.progress_file, progress);
     return status;
   };
   const auto report_progress = [&](const ImportStatus& status) {
-    const uint64_t row_count = status.imported_row_count + status.conflicting_row_count;
-    options.report_progress(fmt::format("confirmed {} of {} rows", row_count, progress.input.row_count));
+    options.report_progress(
+        fmt::format("confirmed {} of {} rows", status.confirmed_row_count, progress.input.row_count));
   };
+  const uint32_t earlier_sent_count = progress.sent_batch_count;
+  uint32_t batch_count = 0;
   try {
     ReportTimer timer;
     visit_batches(options.input, progress, [&](RowBatch batch) {
+      if (batch_count >= progress.sent_batch_count) {
+        progress.sent_batch_count = batch_count + kReservedBatchCount;
+        save_progress();
+      }
       if (!writer.write_batch(std::move(batch))) throw BatchFailure();
+      ++batch_count;
       if (timer.poll_expiry()) report_progress(save_progress());
     });
   } catch (const BatchFailure&) {
-    return save_progress();
+    // The batches in flight still end, so that fewer stay unconfirmed.
   }
   while (!writer.wait_until_idle(kReportInterval)) report_progress(save_progress());
+  progress.sent_batch_count = std::max(earlier_sent_count, writer.get_status().sent_batch_count);
   return save_progress();
+}
+
+}  // namespace
+
+ImportStatus run_import(const ImportOptions& options) {
+  ClusterCheck cluster_check;
+  const InputSummary input = validate_input(options, cluster_check);
+  if (!std::filesystem::exists(options.progress_file)) {
+    if (auto failure = cluster_check.probe_cluster(options.input, options.overwrites, options.client))
+      return {.failure = std::move(failure)};
+  }
+  ImportProgress progress = open_progress_file(options, input);
+  ImportStatus status = write_batches(options, progress);
+  if (!options.renews_expired_ids || !status.failure || status.failure->outcome != client::Outcome::kExpired)
+    return status;
+  progress.import_id = client::generate_request_id();
+  progress.renewal = {progress.confirmed.batch_count, progress.sent_batch_count};
+  write_progress_file(options.progress_file, progress);
+  return write_batches(options, progress);
 }
 
 }  // namespace tideline

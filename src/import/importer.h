@@ -11,6 +11,8 @@ struct ImportOptions {
   InputFile input;
   std::filesystem::path progress_file;
   bool overwrites = false;
+  // If the cluster has forgotten the request ids, continue with new ones. See IdRenewal.
+  bool renews_expired_ids = false;
   client::ClientOptions client;
   // Without it, a transaction may span shards.
   std::optional<Topology> topology;
@@ -19,7 +21,7 @@ struct ImportOptions {
 };
 
 // Validates the whole input, and then writes it, or resumes the import of `progress_file`. Throws
-// std::runtime_error if the input or the progress file is invalid.
+// std::runtime_error if the input or the progress file is invalid, or as ClusterCheck does.
 ImportStatus run_import(const ImportOptions& options);
 
 }  // namespace tideline

@@ -8,7 +8,6 @@ using Kind = client::Value::Kind;
 // Enough for 1,500,000 rows a second over a round trip of 330 ms.
 constexpr size_t kMaxPendingRequestCount = 1024;
 constexpr size_t kMaxPendingBytes = size_t{64} << 20;
-constexpr size_t kMaxListedConflictCount = 10;
 
 client::ClientOptions adapt_for_bulk_load(client::ClientOptions options) {
   options.max_pending_requests = kMaxPendingRequestCount;
@@ -33,9 +32,11 @@ void put_row(const InputRow& row, client::Transaction& transaction) {
 RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgress& progress)
     : import_id_(progress.import_id),
       overwrites_(progress.overwrites),
+      renewal_(progress.renewal.value_or(IdRenewal())),
       client_(adapt_for_bulk_load(std::move(options))) {
   if (is_stored_in_cluster(progress.confirmed)) status_.confirmed = progress.confirmed;
   skipped_batch_count_ = status_.confirmed.batch_count;
+  status_.conflicts = status_.confirmed.conflicts;
 }
 
 bool RowBatchWriter::write_batch(RowBatch rows) {
@@ -45,7 +46,7 @@ bool RowBatchWriter::write_batch(RowBatch rows) {
     const std::lock_guard lock(mutex_);
     if (status_.failure) return false;
     if (batch_index < skipped_batch_count_) {
-      status_.imported_row_count += row_count;
+      status_.confirmed_row_count += row_count;
       return true;
     }
     ++pending_request_count_;
@@ -80,6 +81,13 @@ bool RowBatchWriter::is_stored_in_cluster(const ConfirmedPrefix& confirmed) {
   const client::Result read =
       client_.execute(client::Transaction().get(confirmed.id_partition, ""),
                       {.read_mode = client::ReadMode::kLocal, .token = confirmed.token});
+  if (renewal_.confirmed_batch_count > 0) {
+    if (read.is_snapshot()) return true;
+    throw std::runtime_error(fmt::format(
+        "cannot verify that the cluster has the rows of the progress file ({}); repeat the command, "
+        "or delete that file if it is from another cluster",
+        read.to_string()));
+  }
   if (!read.is_snapshot()) return false;
   const client::Result stored =
       client_.look_up(confirmed.id_partition, make_request_id(confirmed.batch_count - 1, 1));
@@ -90,10 +98,14 @@ client::Transaction RowBatchWriter::make_transaction(const Request& request) con
   client::Transaction transaction;
   for (size_t index = request.begin_index; index < request.end_index; ++index) {
     const InputRow row = request.batch->rows.get_row(index);
+    if (request.is_read) {
+      transaction.get(row.partition, row.item);
+      continue;
+    }
     std::optional<client::Expression> guard;
     if (request.number > 1) {
       guard = !transaction.read(row.partition, row.item).exists();
-    } else if (!overwrites_) {
+    } else if (!may_overwrite(*request.batch)) {
       transaction.check_absent(row.partition, row.item);
     }
     put_row(row, transaction);
@@ -103,31 +115,42 @@ client::Transaction RowBatchWriter::make_transaction(const Request& request) con
 }
 
 void RowBatchWriter::submit_request(const Request& request) {
+  const std::string request_id = make_request_id(request.batch->index, request.number);
+  client::RequestOptions options;
+  if (!request.is_read) {
+    options = {.request_id = request_id,
+               .id_partition = request.batch->rows.get_row(request.begin_index).partition,
+               .id_scope = client::IdScope::kPartition};
+  }
   client_.submit(
       make_transaction(request),
       {.on_final = [this, request](const client::Result& result) { handle_result(request, result); }},
-      {.request_id = make_request_id(request.batch->index, request.number),
-       .id_partition = request.batch->rows.get_row(request.begin_index).partition,
-       .id_scope = client::IdScope::kPartition});
+      options);
 }
 
 void RowBatchWriter::handle_result(const Request& request, const client::Result& result) {
   const std::lock_guard lock(mutex_);
+  const bool has_no_effect = request.number == 1 && result.outcome == client::Outcome::kExpired &&
+                             result.counts.send_count <= result.counts.abort_count + 1;
+  if (!has_no_effect) status_.sent_batch_count = std::max(status_.sent_batch_count, request.batch->index + 1);
   const size_t middle_index = (request.begin_index + request.end_index) / 2;
   const bool can_split = request.number == 1 || middle_index > request.begin_index;
-  // Only the results of a stored commit tell whether its rows had conflicts.
-  if (result.is_committed() && !result.has_expired_results) {
+  const auto submit_part = [&](size_t begin_index, size_t end_index, int number, bool is_read) {
+    if (begin_index == end_index) return;
+    ++pending_request_count_;
+    ++request.batch->pending_request_count;
+    submit_request({request.batch, begin_index, end_index, static_cast<uint16_t>(number), is_read});
+  };
+  if (result.is_committed() && result.has_expired_results && request.number > 1) {
+    submit_part(request.begin_index, request.end_index, request.number, /*is_read=*/true);
+    --request.batch->pending_request_count;
+  } else if (result.is_committed()) {
     record_commit(request, result);
   } else if (result.outcome == client::Outcome::kRejected &&
-             result.reject_reason != client::RejectReason::kReservedItem && !overwrites_ && can_split) {
-    const auto submit_half = [&](size_t begin_index, size_t end_index, int number) {
-      if (begin_index == end_index) return;
-      ++pending_request_count_;
-      ++request.batch->pending_request_count;
-      submit_request({request.batch, begin_index, end_index, static_cast<uint16_t>(number)});
-    };
-    submit_half(request.begin_index, middle_index, 2 * request.number);
-    submit_half(middle_index, request.end_index, 2 * request.number + 1);
+             result.reject_reason != client::RejectReason::kReservedItem && !may_overwrite(*request.batch) &&
+             can_split) {
+    submit_part(request.begin_index, middle_index, 2 * request.number, request.is_read);
+    submit_part(middle_index, request.end_index, 2 * request.number + 1, request.is_read);
     --request.batch->pending_request_count;
   } else if (!status_.failure) {
     status_.failure = result;
@@ -137,26 +160,24 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
 
 void RowBatchWriter::record_commit(const Request& request, const client::Result& result) {
   Batch& batch = *request.batch;
-  status_.imported_row_count += request.end_index - request.begin_index;
+  status_.confirmed_row_count += request.end_index - request.begin_index;
+  const bool is_uncertain = request.is_read || may_precede_renewal(batch);
   for (size_t index = 0; index < result.reads.size(); ++index) {
     const client::Value& value = result.reads[index].value;
     if (!value.is_present()) continue;
     const InputRow row = batch.rows.get_row(request.begin_index + index);
     if (value.kind == row.kind && value.integer == row.integer && value.bytes == row.bytes) continue;
-    --status_.imported_row_count;
-    batch.has_conflict = true;
-    ++status_.conflicting_row_count;
-    status_.conflicts.emplace(row.line_number, describe_key(row));
-    if (status_.conflicts.size() > kMaxListedConflictCount)
-      status_.conflicts.erase(--status_.conflicts.end());
+    batch.conflicts.add_conflicts({1, is_uncertain ? 1U : 0U, {{row.line_number, describe_key(row)}}});
   }
   ConfirmedPrefix& confirmed = status_.confirmed;
   confirmed.token = std::max(confirmed.token, result.token);
-  // A resumed import must not skip a conflict, or it would end without reporting it.
-  if (--batch.pending_request_count > 0 || batch.has_conflict) return;
-  later_id_partitions_.emplace(batch.index, batch.rows.get_row(0).partition);
-  while (auto next = later_id_partitions_.extract(confirmed.batch_count)) {
-    confirmed.id_partition = std::move(next.mapped());
+  if (--batch.pending_request_count > 0) return;
+  status_.conflicts.add_conflicts(batch.conflicts);
+  later_batches_.emplace(
+      batch.index, ConfirmedBatch{std::string(batch.rows.get_row(0).partition), std::move(batch.conflicts)});
+  while (auto next = later_batches_.extract(confirmed.batch_count)) {
+    confirmed.id_partition = std::move(next.mapped().id_partition);
+    confirmed.conflicts.add_conflicts(next.mapped().conflicts);
     ++confirmed.batch_count;
   }
 }

@@ -1,10 +1,20 @@
 """tideline import against a real cluster. tests/import covers the file formats."""
 
+import base64
 import json
+import os
+import signal
+import subprocess
+import time
+from datetime import UTC, datetime
+from pathlib import Path
 
-from local_cluster import run_cluster
+from local_cluster import BUILD_DIRECTORY, run_cluster
+
+from tideline import Client, ClientOptions, Expired, Transaction
 
 COLUMNS = ("--partition", "account", "--integer", "balance")
+FAST_OPTIONS = ("--round-trip-scale", "0.1", "--memory", "512MiB")
 
 
 def write_accounts(path, prefix, count):
@@ -100,3 +110,109 @@ def test_bad_input_writes_nothing(cluster, tmp_path):
     output = cluster.run_command("import", write_accounts(path, "bad/", 2), *COLUMNS, expected_status=1)
     assert "belongs to an import with other rows" in output
     assert read_balances(cluster, "bad/") == {0: 0}
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def edit_progress_file(accounts, **fields):
+    """Make the file look like that of an import that was killed earlier. None removes a field."""
+    path = Path(accounts + ".progress")
+    progress = json.loads(path.read_text()) | fields
+    path.write_text(json.dumps({name: value for name, value in progress.items() if value is not None}))
+
+
+def wait_for_expiry(cluster):
+    """Wait until every shard has forgotten the request ids so far."""
+    options = {"request_id": "late", "request_time": datetime.now(UTC)}
+    with Client(cluster.endpoints, ClientOptions(timeout=120)) as client:
+        for index in range(100):
+            transaction = Transaction().put(f"expiry/{index}", "item", 1)
+            wait_until(lambda: isinstance(client.execute(transaction, **options), Expired))
+
+
+def test_import_resumes_after_its_stored_results_have_expired(tmp_path):
+    accounts = write_accounts(tmp_path / "accounts.csv", "late/", 1000)
+    with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
+        cluster.run_command("add", "late/7", "balance", "1")
+        cluster.run_command("import", accounts, *COLUMNS, expected_status=2)
+        cluster.run_command("delete", "late/8", "balance")
+        cluster.run_command("retention", "set", "--results", "1s", "--confirm")
+        output = cluster.run_command("import", accounts, *COLUMNS, expected_status=2)
+        assert "1 rows were not imported" in output
+
+        def resume_import():
+            edit_progress_file(accounts, batch_count=0, conflicts=None)
+            output = cluster.run_command("import", accounts, *COLUMNS, expected_status=2)
+            assert 'partition "late/7" has another value' in output and "imported 999 rows" in output
+            return "the cluster no longer knows" in output
+
+        wait_until(resume_import)
+        expected = {index: index for index in range(1000) if index != 8} | {7: 1}
+        assert read_balances(cluster, "late/") == expected
+
+
+def test_import_resumes_after_its_request_ids_have_expired(tmp_path):
+    # With --endpoint, each batch has 500 consecutive rows.
+    accounts = write_accounts(tmp_path / "accounts.csv", "late/", 1500)
+    with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
+
+        def run_import(*options):
+            arguments = ["import", accounts, *COLUMNS, "--overwrite", "--endpoint", cluster.endpoints[0]]
+            return subprocess.run([BUILD_DIRECTORY / "tideline", *arguments, *options], capture_output=True)
+
+        assert run_import().returncode == 0
+        # The first batch is confirmed, the second was in flight, and the third has not been sent.
+        edit_progress_file(accounts, batch_count=1, id_partition=b"late/0".hex(), sent_batch_count=2)
+        cluster.run_command("delete", "late/1", "balance")
+        for index in (2, 502, 1002):
+            cluster.run_command("add", f"late/{index}", "balance", "5")
+        cluster.run_command("retention", "set", "--request-ids", "1s", "--confirm")
+        wait_for_expiry(cluster)
+        cluster.run_command("retention", "set", "--request-ids", "forever", "--confirm")
+        assert b"repeat the command with --renew-ids" in run_import().stderr
+        for _ in range(2):
+            process = run_import("--renew-ids")
+            assert process.returncode == 2 and b'"late/502" has another value' in process.stderr
+        expected = {index: index for index in range(1500) if index != 1} | {2: 7, 502: 507}
+        assert read_balances(cluster, "late/") == expected
+
+
+def test_row_that_the_cluster_denies_is_reported_before_the_first_write(tmp_path):
+    path = tmp_path / "accounts.csv"
+    accounts = write_accounts(path, "tokyo/", 2000)
+    correct_text = path.read_text()
+    path.write_text(correct_text.replace("tokyo/1500,", "tokio/1500,"))
+    with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
+        config_file = cluster.directory / "cluster.toml"
+        config_file.write_text("require_site_prefix = true\n" + config_file.read_text())
+        for pid_file in cluster.directory.glob("run/*-1.pid"):
+            os.kill(int(pid_file.read_text()), signal.SIGHUP)
+            log_file = next(cluster.directory.rglob(f"{pid_file.stem}.log"))
+            wait_until(lambda: "access reloaded" in log_file.read_text())
+        output = cluster.run_command("import", accounts, *COLUMNS, expected_status=1)
+        assert 'line 1502: the row of partition "tokio/1500" is not authorized' in output
+        assert read_balances(cluster, "") == {}
+        path.write_text(correct_text)
+        cluster.run_command("import", accounts, *COLUMNS)
+        assert read_balances(cluster, "tokyo/") == {index: index for index in range(2000)}
+
+
+def test_unmarked_history_is_reported_before_the_first_write(tmp_path):
+    suffix = (time.time_ns() // 1000).to_bytes(8, "big") + bytes(8)
+    items = [b"balance", b"due/" + suffix, b"history/" + suffix]
+    rows = [
+        {"partition": f"{site}/ann", "item_base64": base64.b64encode(item).decode(), "integer": 1}
+        for site, item in zip(("tokyo", "oregon", "virginia"), items)
+    ]
+    path = tmp_path / "rows.jsonl"
+    path.write_text("\n".join(map(json.dumps, rows)))
+    with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
+        cluster.run_command("retention", "set", "--history", "history/=1h", "--confirm")
+        assert 'line 3: item "history/' in cluster.run_command("import", str(path), expected_status=2)
+        assert read_balances(cluster, "") == {}
+        assert "imported 3 rows" in cluster.run_command("import", str(path), "--history", "history/")

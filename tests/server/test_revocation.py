@@ -198,3 +198,15 @@ def test_archiver_admits_nobody_after_the_last_grant_is_deleted(cluster):
     with cluster.open_channel(cluster.find_feed_address(), "client-client") as channel:
         call = start_call(channel, FEED_METHOD, [b""], wait_for_ready=True)
         assert get_first_status(call) == StatusCode.PERMISSION_DENIED
+
+
+def test_import_reports_a_row_outside_the_grant_before_the_first_write(cluster, tmp_path):
+    cluster.create_certificates("loader")
+    cluster.reload_rules(GRANTS | {"loader": ([""], ["tokyo/shop-", "oregon/"])})
+    rows = tmp_path / "rows.csv"
+    valid_text = "partition,item,integer\ntokyo/shop-1,loaded,1\noregon/a,loaded,2\ntokyo/shop-2,loaded,3\n"
+    rows.write_text(valid_text + "tokyo/shop,loaded,4\n")
+    assert "line 5: " in cluster.run_command("import", rows, "--identity=loader", expected_status=1)
+    assert "loaded" not in cluster.run_command("export", "--timeout=120")
+    rows.write_text(valid_text)
+    assert "imported 3 rows" in cluster.run_command("import", rows, "--identity=loader")
