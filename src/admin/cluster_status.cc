@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "admin/node_versions.h"
 #include "model/residency.h"
@@ -138,6 +139,21 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
   }
 }
 
+void list_failed_access_reloads(const std::vector<NodeReport>& nodes, std::vector<std::string>& problems) {
+  std::set<std::string> processes;
+  for (const NodeReport& node : nodes) {
+    if (!node.status) continue;
+    if (node.status->has_failed_access_reload()) processes.insert("node " + node.name);
+    for (const std::string& address : node.status->archivers_with_failed_access_reload())
+      processes.insert("the archiver at " + address);
+  }
+  for (const std::string& process : processes) {
+    problems.push_back(fmt::format(
+        "{} keeps its previous grants and certificates, because its reload has failed; its log has the cause",
+        process));
+  }
+}
+
 }  // namespace
 
 uint64_t NodeReport::get_counter(const std::string& counter_name) const {
@@ -232,6 +248,7 @@ std::vector<std::string> ClusterStatus::list_problems() const {
     }
   }
   if (topology) std::ranges::move(list_residency_violations(*topology), std::back_inserter(problems));
+  list_failed_access_reloads(nodes, problems);
   return problems;
 }
 

@@ -58,6 +58,8 @@ def test_grants_cover_every_way_to_read(tmp_path):
             assert 'tideline: denied: operation 0: "reporting" has no grant' in error
         assert 'none with the name "client"' in cluster.run_command("sum", "balance", expected_status=1)
 
+        wait_until(lambda: "its reload has failed" in cluster.run_command("status", expected_status=1))
+        reload_processes(cluster, config_text + GRANTS, "access reloaded")
         cluster.run_command("status", "--identity=oncall", "--wait=2m")
         backup = ["backup", "--to", tmp_path / "copy", "--identity=oncall", "--timeout=5s"]
         assert "no grant to read all" in cluster.run_command(*backup, expected_status=1)

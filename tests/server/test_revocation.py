@@ -187,6 +187,8 @@ def test_failed_reload_shows_in_the_log_the_metrics_and_the_status(cluster, proc
     log_lines = cluster.read_log(process_name).splitlines()
     assert all(" level=error " in line for line in log_lines if "access reload failed" in line)
     wait_until(lambda: fetch_failed_reload_count(cluster) == 1)
+    subject = "node virginia-1" if process_name == "virginia-1" else f"at {cluster.find_feed_address()}"
+    wait_until(lambda: f"{subject} keeps its previous" in cluster.run_command("status", expected_status=1))
     cluster.reload_process(process_name)
     cluster.run_command("status", "--wait=2m")
     wait_until(lambda: fetch_failed_reload_count(cluster) == 0)
