@@ -11,7 +11,7 @@
 `RetentionWorkload` measured ages only in stamps, which made this bug a requirement. It now also accepts an expiry once the retention has passed in true time since the first send that may have committed.
 
 **Cost.** After a jump, records have up to about 100 samples, and data lasts up to a quarter longer. Below cluster version 6 the samples are not logged, so each new leader starts to count again.
-Once the horizon of a history has passed into the future, imported rows with correct stamps expire at once.
+Once the horizon of a history has passed into the future, an import of rows with correct stamps [is refused](254-import-drops-history.md).
 
 **Not fixed.** Rows of request ids still stay for the length of the jump, without their results if those have a retention or an erasure follows. Their horizon is also compared with the clients' request times, so it cannot follow the stamps.
-A second horizon would need each row's request time, which rows omit when it is below the stamp, and new summaries in the manifests.
+A second horizon would need each row's request time, which rows omit when it is below the stamp, and new summaries in the manifests. `Retention.ExpectedFailureIfAnIdIsStoredAfterACorrectedClockJump` shows it.

@@ -246,6 +246,19 @@ TEST_F(Retention, CopiedHistoryExpiresLikeItsOriginal) {
   EXPECT_EQ(count_rows(history, ReadMode::kStrict), 0);
 }
 
+TEST_F(Retention, CopiedHistoryThatOnlyAnEarlierRetentionWouldHideIsRejected) {
+  const std::string item = make_timed_item("history/");
+  Operation put = make_put(tokyo_wallet_.with_item(item), 1);
+  put.is_history = true;
+  set_policy({.history = {{"history/", kRetentionUs}}});
+  run_for(kRetention + 1s);
+  EXPECT_EQ(write_item(put), "committed");
+  set_policy({.history = {{"history/", 100 * kRetentionUs}}});
+  EXPECT_EQ(write_item(put), "rejected reserved_item at 0");
+  set_policy({});
+  EXPECT_EQ(write_item(put), "rejected reserved_item at 0");
+}
+
 TEST_F(Retention, JumpOfAllClocksExpiresNothingAtOnce) {
   set_policy({.request_id_duration_us = kRetentionUs});
   const Transaction payment = make_payment(get_wall_clock());
@@ -334,6 +347,17 @@ TEST_F(Retention, DataExpiresAndErasuresCompleteAfterACorrectedClockJump) {
   EXPECT_EQ(look_up_id(virginia_wallet_), "committed without results (duplicate)");
   run_for(kRetention);
   expect_purged(erasure_clock);
+}
+
+// The id should have expired. A fix replaces the last answer with "not_found".
+TEST_F(Retention, ExpectedFailureIfAnIdIsStoredAfterACorrectedClockJump) {
+  set_policy({.request_id_duration_us = kRetentionUs});
+  set_wall_clock_offsets(24h);
+  set_wall_clock_offsets(0s);
+  run_for(kRetention);
+  ASSERT_EQ(send_once(kVirginia, make_payment(get_wall_clock())), "committed");
+  run_for(3 * kRetention);
+  EXPECT_EQ(look_up_id(virginia_wallet_), "committed (duplicate)");
 }
 
 TEST_F(Retention, ShardThatHadNoLeaderCatchesUpAtOnce) {

@@ -217,6 +217,8 @@ bool Evaluator::run_operation(const PieceOperation& operation) {
   if (operation.kind == OperationKind::kStampedPut) return run_stamped_put(operation);
   if (operation.is_range()) return run_scan(operation);
   if (is_ambiguous_write(operation) && !check_ambiguous_write(operation)) return false;
+  if (expiry_.would_lose_history(operation)) [[unlikely]]
+    return observer_.reject_piece(RejectReason::kReservedItem, operation.index);
   Key& key = *operation.key;
   Access& access = accesses_.find_or_create_access(key, operation.mode);
   if (!std::exchange(access.is_acquired, true)) {

@@ -23,6 +23,13 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
   inherited_write_clock_ = record_.untimed_write_clock;
   check_.horizons = record_.horizons;
   check_.min_stamp_clock = builder_.get_clock();
+  check_.is_within_retention = [this](std::string_view item) {
+    const uint64_t time_of_day = std::max(clock_.wall_clock, record_.trusted_clock);
+    return std::ranges::none_of(record_.settings.policy.history, [&](const HistoryPolicy& history) {
+      return has_history_prefix(item, history.prefix) &&
+             load_stamp_clock(item) + history.duration_us < time_of_day;
+    });
+  };
   check_.expire_overdue_results = [this](uint64_t stamp_clock) {
     if (stamp_clock >= find_overdue_result_clock(clock_.wall_clock, record_)) return false;
     request_record();
