@@ -19,6 +19,7 @@ using archive::format_clock;
 constexpr std::string_view kForever = "forever";
 // Restarts of leaders cause shorter delays of the expiry, which pass by themselves.
 constexpr std::chrono::minutes kMinReportedDelay(1);
+constexpr std::chrono::minutes kMaxCurrentTimeLead(1);
 
 struct RetentionFlags {
   ConnectionFlags connection;
@@ -164,6 +165,11 @@ void run_set(const RetentionFlags& flags) {
       flags.current_time.empty() ? 0 : archive::parse_instant(flags.current_time, "");
   const RetentionClient client = make_retention_client(flags.connection);
   const ClusterRetention current = client.fetch_retention(flags.timeout);
+  // The shards would trust a later jump of the clocks up to that time.
+  if (Duration(confirmed_clock) > Duration(current.clock) + kMaxCurrentTimeLead) {
+    throw std::runtime_error(fmt::format("--current-time {} is ahead of the cluster's time {}",
+                                         flags.current_time, format_clock(current.clock)));
+  }
   const RetentionPolicy policy = apply_flags(flags, current.settings.policy);
   if (flags.is_confirmed) {
     client.set_policy(current, policy, flags.timeout, confirmed_clock);

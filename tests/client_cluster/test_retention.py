@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pytest
 from local_cluster import BUILD_DIRECTORY, run_cluster
@@ -35,7 +36,8 @@ def list_items(client, partition):
 
 def find_files_with(directory, value):
     paths = []
-    for path in directory.rglob("*"):
+    # Unlike rglob, os.walk skips a directory that vanishes.
+    for path in (Path(parent, name) for parent, _, names in os.walk(directory) for name in names):
         try:
             if path.is_file() and value in path.read_bytes():
                 paths.append(path)
@@ -65,6 +67,7 @@ def test_later_outer_prefix_cannot_shorten_a_stored_retention(new_cluster):
         (["retention", "set", "--results", "30", "--confirm"], "expected forever, or from 1s"),
         (["retention", "set", "--history", "log/=12M", "--confirm"], "M could mean minutes or months"),
         (["retention", "set", "--current-time", "today", "--confirm"], "a time with its zone"),
+        (["retention", "set", "--current-time", "2099-01-01T00:00:00Z", "--confirm"], "is ahead of"),
         (["retention", "set", "--history", "=1d", "--confirm"], "expected PREFIX=DURATION"),
         (["retention", "set", "--history", "a=1d", "--history", "ab=2d", "--confirm"], "cannot outlast"),
         (["retention", "set", "--confirm"], "pass at least one of"),
