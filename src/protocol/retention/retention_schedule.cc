@@ -92,8 +92,10 @@ bool adopt_settings(const RetentionSettings& settings, RetentionRecord& record,
     // Release 0.3.0 forgot the deadline of an erasure when its retention ended, so that one is due now.
     add_erasure_limit({record.settings.erasure_clock, std::max(duration_us, kMinRetentionUs)}, limits);
   }
-  if (is_planted(PlantedBug::erasure_follows_policy) && !limits.empty())
+  if (is_planted(PlantedBug::erasure_follows_policy) && !limits.empty()) {
     limits = {{record.settings.erasure_clock, record.settings.policy.get_effective_result_duration()}};
+    if (limits[0].result_duration_us == 0) limits.clear();
+  }
   await_next_erasure(record);
   return record.settings != previous || limits != previous_limits;
 }

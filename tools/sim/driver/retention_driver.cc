@@ -62,8 +62,10 @@ void RetentionDriver::run_command(const RetentionSettings& settings, uint64_t cl
   Random& random = environment_.random;
   const uint64_t result_duration_us = workload_.make_policy().result_duration_us;
   const bool is_in_effect = settings.policy.history == workload_.make_policy().history;
+  // A suspension often lasts until the end, because a resumed retention would hide a cancelled erasure.
+  if (!is_in_effect && settings.policy.version != 0 && random.draw_bool(0.9)) return;
   RetentionSettings request;
-  if (!is_in_effect || random.draw_bool(0.3)) {
+  if (!is_in_effect || random.draw_bool(0.2)) {
     request.policy = workload_.make_policy();
     if (is_in_effect && requests_erasures_) {
       request.policy = {.result_duration_us = static_cast<uint64_t>(
