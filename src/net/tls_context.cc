@@ -132,6 +132,19 @@ std::string format_issuer_and_serial(X509* certificate) {
   return key_id + "/" + format_serial_number(certificate);
 }
 
+std::optional<CertificateIdentity> read_certificate_identity(const X509* certificate) {
+  const OpenSslHandle<GENERAL_NAMES> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> uris;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
+    if (name->type != GEN_URI) continue;
+    const ASN1_STRING* uri = name->d.uniformResourceIdentifier;
+    uris.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)), ASN1_STRING_length(uri));
+  }
+  return find_certificate_identity(uris);
+}
+
 std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain) {
   auto expiry = std::chrono::seconds::max();
   for (int index = 0; index < sk_X509_num(chain); ++index) {

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <string_view>
 
+#include "net/certificates.h"
 #include "net/openssl_handles.h"
 #include "net/tls_files.h"
 
@@ -25,6 +26,9 @@ OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text);
 // These return the two forms of an entry of TlsFiles::revoked_serials.
 std::string format_serial_number(const X509* certificate);
 std::string format_issuer_and_serial(X509* certificate);
+
+// See find_certificate_identity.
+std::optional<CertificateIdentity> read_certificate_identity(const X509* certificate);
 
 // Returns the first expiry of a certificate in `chain`, since the Unix epoch.
 std::chrono::seconds find_first_expiry(const STACK_OF(X509) * chain);

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "net/tls_context.h"
 #include "server/frontend/client_listener.h"
 #include "server/frontend/eviction_order.h"
 #include "server/tcp_listener.h"
@@ -77,6 +78,34 @@ TEST_F(ConnectionTest, ClosesConnectionsBeyondTheLimitAndThoseWithoutAHandshake)
   // The test keeps its ends open.
   ASSERT_TRUE(wait_until([&] { return fetch_metric(cluster, 0, "client_connections") == 1; }));
   EXPECT_EQ(execute_transaction(cluster.connect_to_node(0), make_get("a/1")).outcome(), v1::COMMITTED);
+}
+
+TEST_F(ConnectionTest, CallerThatHasLostItsAccessCannotKeepEveryConnection) {
+  TestCluster cluster({.use_tls = true});
+  {
+    const ScopedDescriptorLimit limit(kDescriptorLimit / 2);
+    cluster.start_node(0);
+  }
+  const ScopedDescriptorLimit limit(4 * kDescriptorLimit);
+  const auto can_describe = [](const std::shared_ptr<grpc::Channel>& channel) {
+    v1::ClusterDescription description;
+    return v1::Tideline::NewStub(channel)->Describe(make_context().get(), {}, &description).ok();
+  };
+  const auto admin_channel = cluster.connect_to_node(0);
+  ASSERT_TRUE(can_describe(admin_channel));
+  std::vector<std::shared_ptr<grpc::Channel>> channels = {admin_channel};
+  while (channels.size() < *compute_connection_limit(kDescriptorLimit / 2)) {
+    ASSERT_TRUE(wait_until([&] {
+      const auto channel = cluster.connect_to_node(0, CertificateRole::kClient);
+      return can_describe(channel) && channels.emplace_back(channel) != nullptr;
+    }));
+  }
+  const auto chain =
+      net::parse_pem_certificates(read_file(cluster.get_config().tls_directory / "client-test.crt"));
+  const AccessRules rules{.revoked_serials = {net::format_serial_number(sk_X509_value(chain.get(), 0))}};
+  ASSERT_TRUE(cluster.get_server(0).reload_access(rules).ok());
+  EXPECT_TRUE(wait_until([&] { return can_describe(cluster.connect_to_node(0)); }));
+  EXPECT_EQ(admin_channel->GetState(/*try_to_connect=*/false), GRPC_CHANNEL_READY);
 }
 
 // The parameters are whether the node uses TLS, and how many bytes of a TLS hello each idle connection sends.

@@ -18,16 +18,7 @@ constexpr std::string_view kExporterLabel = "EXPERIMENTAL tideline datagram secr
 constexpr size_t kSecretSize = 32;
 
 absl::Status check_node_certificate(const X509* certificate, const std::string& node_name) {
-  const OpenSslHandle<GENERAL_NAMES> names(
-      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
-  std::vector<std::string> uris;
-  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
-    const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
-    if (name->type != GEN_URI) continue;
-    const ASN1_STRING* uri = name->d.uniformResourceIdentifier;
-    uris.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)), ASN1_STRING_length(uri));
-  }
-  const std::optional<CertificateIdentity> identity = find_certificate_identity(uris);
+  const std::optional<CertificateIdentity> identity = read_certificate_identity(certificate);
   if (identity == CertificateIdentity{CertificateRole::kNode, node_name}) return absl::OkStatus();
   const std::string subject =
       identity ? fmt::format("{} \"{}\"", get_role_name(identity->role), absl::CHexEscape(identity->name))

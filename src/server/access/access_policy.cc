@@ -85,8 +85,7 @@ absl::StatusOr<std::chrono::seconds> AccessPolicy::verify_caller_chain(
     return entry->second;
   lock.unlock();
   const auto chain = net::parse_pem_certificates(text);
-  const net::ChainVerdict verdict =
-      net::verify_chain(tls_context_.get(), sk_X509_value(chain.get(), 0), chain.get());
+  const net::ChainVerdict verdict = verify_chain(chain.get());
   // OpenSSL reads a coarser clock.
   if (is_past_expiry(verdict.expiry))
     return absl::UnauthenticatedError("the caller's certificate has expired");

@@ -30,6 +30,9 @@ class AccessPolicy {
   // The others need TLS.
   const PemTexts& get_texts() const { return texts_; }
   absl::Status verify_own_chain() const { return net::verify_own_chain(tls_context_.get()).status; }
+  net::ChainVerdict verify_chain(STACK_OF(X509) * chain) const {
+    return net::verify_chain(tls_context_.get(), sk_X509_value(chain, 0), chain);
+  }
   // Returns the first expiry in the caller's chain, since the Unix epoch, or else Unauthenticated.
   absl::StatusOr<std::chrono::seconds> verify_caller_chain(const grpc::AuthContext& auth_context);
 

@@ -57,11 +57,32 @@ void Authorizer::set_policy(std::shared_ptr<AccessPolicy> policy, const AccessRu
   ++policy_version_;
 }
 
+std::shared_ptr<AccessPolicy> Authorizer::get_policy(CallerAccess& access) const {
+  const std::lock_guard lock(mutex_);
+  access.policy_version = policy_version_;
+  return policy_;
+}
+
+absl::Status Authorizer::check_identity(const AccessPolicy& policy,
+                                        const std::optional<CertificateIdentity>& identity, RequiredRole role,
+                                        CallerAccess& access) const {
+  auto permissions = policy.find_permissions(identity, role);
+  if (!permissions.ok()) return permissions.status();
+  if (identity && identity->role == CertificateRole::kNode) {
+    access.policy_version = 0;
+    if (!is_removed_) return absl::PermissionDeniedError("this server has no call for the role node");
+    if (is_removed_(identity->name)) {
+      return absl::PermissionDeniedError(fmt::format(
+          "node {} was removed from the cluster; add the machine under a new name", identity->name));
+    }
+  }
+  access.permissions = *std::move(permissions);
+  return absl::OkStatus();
+}
+
 CallerAccess Authorizer::check_caller(const grpc::ServerContextBase& context, RequiredRole role) {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<AccessPolicy> policy = policy_;
-  CallerAccess access{.policy_version = policy_version_};
-  lock.unlock();
+  CallerAccess access;
+  const std::shared_ptr<AccessPolicy> policy = get_policy(access);
   std::optional<CertificateIdentity> identity;
   if (files_) {
     identity = find_caller_identity(context);
@@ -71,18 +92,19 @@ CallerAccess Authorizer::check_caller(const grpc::ServerContextBase& context, Re
     if (!expiry.ok()) return access;
     access.expiry = *expiry;
   }
-  auto permissions = policy->find_permissions(identity, role);
-  if (permissions.ok() && identity && identity->role == CertificateRole::kNode) {
-    access.policy_version = 0;
-    if (!is_removed_) {
-      permissions = absl::PermissionDeniedError("this server has no call for the role node");
-    } else if (is_removed_(identity->name)) {
-      permissions = absl::PermissionDeniedError(fmt::format(
-          "node {} was removed from the cluster; add the machine under a new name", identity->name));
-    }
-  }
-  deny_unless_ok(permissions.status(), context, access);
-  access.permissions = permissions.value_or(nullptr);
+  deny_unless_ok(check_identity(*policy, identity, role, access), context, access);
+  return access;
+}
+
+CallerAccess Authorizer::check_chain(STACK_OF(X509) * chain) const {
+  CallerAccess access;
+  const std::shared_ptr<AccessPolicy> policy = get_policy(access);
+  auto [status, expiry] = policy->verify_chain(chain);
+  if (status.ok())
+    status =
+        check_identity(*policy, net::read_certificate_identity(sk_X509_value(chain, 0)), kAnyRole, access);
+  access.status = {static_cast<grpc::StatusCode>(status.code()), std::string(status.message())};
+  access.expiry = expiry;
   return access;
 }
 

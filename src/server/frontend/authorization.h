@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_context.h>
+#include <openssl/x509.h>
 
 #include <atomic>
 #include <functional>
@@ -64,6 +65,8 @@ class Authorizer {
                             std::string_view prefix);
   CallerAccess check_writer(const grpc::ServerContext& context, CertificateRole role,
                             std::string_view prefix);
+  // Like check_caller with kAnyRole, for the certificates of a TLS connection. It logs nothing.
+  CallerAccess check_chain(STACK_OF(X509) * chain) const;
   // False if a call that lasts must repeat its check.
   bool is_current(const CallerAccess& access) const {
     return access.policy_version == policy_version_ && !access.has_expired();
@@ -74,6 +77,11 @@ class Authorizer {
                      const std::string& cause);
 
  private:
+  // Sets the policy_version of `access`.
+  std::shared_ptr<AccessPolicy> get_policy(CallerAccess& access) const;
+  // Sets the permissions of `access`.
+  absl::Status check_identity(const AccessPolicy& policy, const std::optional<CertificateIdentity>& identity,
+                              RequiredRole role, CallerAccess& access) const;
   void set_policy(std::shared_ptr<AccessPolicy> policy, const AccessRules& rules);
   void deny_unless_ok(const absl::Status& status, const grpc::ServerContextBase& context,
                       CallerAccess& access);
@@ -84,7 +92,7 @@ class Authorizer {
   RemovalPredicate is_removed_;
   std::shared_ptr<ReloadableCredentials> credentials_;
   // Guards `policy_`, and changes of `policy_version_`.
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::shared_ptr<AccessPolicy> policy_;
   std::atomic<uint64_t> policy_version_ = 0;
   RepeatFilter denial_filter_;

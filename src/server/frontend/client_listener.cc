@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <unordered_map>
 
+#include "server/frontend/authorization.h"
 #include "server/frontend/eviction_order.h"
 #include "server/frontend/handshake_queue.h"
 #include "server/frontend/known_sources.h"
@@ -35,6 +36,8 @@ constexpr int kFirstInputBytes = 24;
 constexpr size_t kMinPendingCountToAbortHandshake = 16;
 // Evicted connections that gRPC has yet to close use reserved descriptors.
 constexpr size_t kMaxClosingCount = 32;
+// The time in each kCountInterval for verifying the chains of open connections.
+constexpr auto kMaxVerificationDuration = std::chrono::milliseconds(200);
 
 using FileIdentity = std::optional<std::pair<dev_t, ino_t>>;
 using FilesByDescriptor = std::unordered_map<int, FileIdentity>;
@@ -60,11 +63,18 @@ struct PendingConnection {
   TcpListener::Socket socket;
   int descriptor = -1;
   FileIdentity identity;
-  std::shared_ptr<const std::atomic<bool>> is_authenticated;
+  std::shared_ptr<const HandshakeResult> handshake;
 
   bool has_handshake_ended() const {
-    return !socket.is_open() && (*is_authenticated || identify_file(descriptor) != identity);
+    return !socket.is_open() && (handshake->is_authenticated || identify_file(descriptor) != identity);
   }
+};
+
+struct AuthenticatedConnection {
+  FileIdentity identity;
+  std::shared_ptr<const HandshakeResult> handshake;
+  // Outdated until the first check.
+  CallerAccess access;
 };
 
 // The pending connections of known sources form one group, and all others a second. The groups share the
@@ -144,8 +154,11 @@ class LimitingListener final : public ClientListener {
   void erase_pending(const PendingConnection& connection) {
     const EvictionOrder::Entry entry = connection.entry;
     if (connection.socket.is_open()) --held_socket_count_;
-    if (connection.is_authenticated != nullptr && *connection.is_authenticated)
+    if (connection.handshake != nullptr && connection.handshake->is_authenticated) {
       known_sources_.add_source(entry.source);
+      if (options_.authorizer != nullptr && identify_file(connection.descriptor) == connection.identity)
+        authenticated_[connection.descriptor] = {connection.identity, connection.handshake};
+    }
     get_group(connection).eviction_order.erase_entry(entry);
     pending_.erase(entry.connection_id);
   }
@@ -212,9 +225,9 @@ class LimitingListener final : public ClientListener {
     connections_[connection.descriptor] = connection.identity;
     grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters{
         .fd = connection.descriptor};
-    connection.is_authenticated =
+    connection.handshake =
         meter_handshake(options_.handshake_budget, [&] { acceptor_->HandleNewConnection(&parameters); });
-    if (connection.is_authenticated == nullptr) erase_pending(connection);
+    if (connection.handshake == nullptr) erase_pending(connection);
   }
 
   void expire_pending_connections() {
@@ -226,6 +239,29 @@ class LimitingListener final : public ClientListener {
       if (has_timed_out) ++statistics_.refused_count;
       if (has_timed_out || connection.has_handshake_ended()) erase_pending(connection);
     }
+  }
+
+  // Otherwise a revoked key could keep every slot. While slots are plentiful, its calls get the cause
+  // instead.
+  void close_unauthorized_connections() {
+    std::erase_if(authenticated_, [&](const auto& entry) {
+      const auto open_entry = connections_.find(entry.first);
+      return open_entry == connections_.end() || open_entry->second != entry.second.identity;
+    });
+    if (count_open_connections() <= options_.max_connection_count / 2) return;
+    const Time deadline = read_monotonic_clock() + kMaxVerificationDuration;
+    size_t closed_count = 0;
+    for (auto& [descriptor, connection] : authenticated_) {
+      if (options_.authorizer->is_current(connection.access)) continue;
+      connection.access = options_.authorizer->check_chain(connection.handshake->chain.get());
+      if (!connection.access.status.ok() && identify_file(descriptor) == connection.identity) {
+        shutdown(descriptor, SHUT_RDWR);
+        ++closed_count;
+      }
+      if (read_monotonic_clock() >= deadline) break;
+    }
+    if (closed_count > 0)
+      log_event("closed connections without access", {{"connection_count", closed_count}});
   }
 
   bool configure_socket(TcpListener::Socket& socket) const {
@@ -243,6 +279,7 @@ class LimitingListener final : public ClientListener {
   void count_connections(const std::shared_ptr<boost::asio::steady_timer>& timer) {
     erase_closed_files(connections_);
     expire_pending_connections();
+    close_unauthorized_connections();
     statistics_.open_count = count_open_connections();
     if (const uint64_t refused_count = statistics_.refused_count; refused_count > logged_refusal_count_) {
       log_event("client connections refused", {{"connection_count", refused_count - logged_refusal_count_},
@@ -259,6 +296,8 @@ class LimitingListener final : public ClientListener {
   // Those that gRPC has.
   FilesByDescriptor connections_;
   FilesByDescriptor closing_;
+  // By descriptor. Empty without an authorizer.
+  std::unordered_map<int, AuthenticatedConnection> authenticated_;
   KnownSources known_sources_{kMaxConnectionCount};
   std::array<SourceGroup, 2> groups_;
   size_t turn_count_ = 0;

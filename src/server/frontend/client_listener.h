@@ -13,6 +13,8 @@
 
 namespace tideline {
 
+class Authorizer;
+
 // Returns how many clients may connect to a process that may open `descriptor_limit` files. Fails if storage
 // and peers would leave too few.
 absl::StatusOr<size_t> compute_connection_limit(size_t descriptor_limit);
@@ -26,6 +28,8 @@ struct ClientListenerOptions {
   std::chrono::milliseconds acknowledgement_timeout{0};
   // New connections wait while it has no balance. Only TLS handshakes use it up.
   std::shared_ptr<HandshakeBudget> handshake_budget = std::make_shared<HandshakeBudget>();
+  // While more than half of the connections are in use, those whose callers it refuses are closed.
+  const Authorizer* authorizer = nullptr;
 };
 
 // Destruction closes the listening sockets, and leaves the connections to gRPC.

@@ -104,7 +104,8 @@ absl::Status Frontend::start_serving() {
   auto listener =
       start_client_listener({.address = runtime_.get_node_config().client.listen,
                              .max_connection_count = *connection_limit,
-                             .acknowledgement_timeout = std::chrono::milliseconds(kKeepaliveTimeoutMs)},
+                             .acknowledgement_timeout = std::chrono::milliseconds(kKeepaliveTimeoutMs),
+                             .authorizer = &services_.authorizer},
                             std::move(acceptor), monitor_.get_connections());
   if (!listener.ok()) return listener.status();
   listener_ = *std::move(listener);

@@ -19,7 +19,7 @@ class HandshakeMeter {
     add_cost(HandshakeBudget::kFixedCost);
   }
 
-  std::shared_ptr<const std::atomic<bool>> get_authentication_flag() const { return is_authenticated_; }
+  std::shared_ptr<const HandshakeResult> get_result() const { return result_; }
 
   static void observe_message(int is_outgoing, int /*version*/, int content_type, const void* bytes,
                               size_t size, SSL* connection, void* argument) {
@@ -34,7 +34,8 @@ class HandshakeMeter {
     } else if (message_type == SSL3_MT_FINISHED) {
       // OpenSSL reads this message only after it has verified the client's chain and signature.
       meter.add_cost(-meter.cost_);
-      *meter.is_authenticated_ = true;
+      meter.result_->chain.reset(X509_chain_up_ref(SSL_get0_verified_chain(connection)));
+      meter.result_->is_authenticated = true;
       SSL_set_msg_callback(connection, nullptr);
       BIO_set_callback_ex(SSL_get_rbio(connection), nullptr);
     }
@@ -68,14 +69,14 @@ class HandshakeMeter {
   }
 
   const std::shared_ptr<HandshakeBudget> budget_;
-  const std::shared_ptr<std::atomic<bool>> is_authenticated_ = std::make_shared<std::atomic<bool>>(false);
+  const std::shared_ptr<HandshakeResult> result_ = std::make_shared<HandshakeResult>();
   Duration cost_{0};
   std::optional<Duration> start_cpu_time_;
 };
 
 struct MeterRequest {
   std::shared_ptr<HandshakeBudget> budget;
-  std::shared_ptr<const std::atomic<bool>> is_authenticated;
+  std::shared_ptr<const HandshakeResult> result;
 };
 
 // Null outside meter_handshake.
@@ -86,7 +87,7 @@ void register_meters() {
                                long /*number*/, void* /*pointer*/) {
     if (current_request == nullptr) return;
     auto* const meter = new HandshakeMeter(current_request->budget);
-    current_request->is_authenticated = meter->get_authentication_flag();
+    current_request->result = meter->get_result();
     TIDELINE_CHECK(CRYPTO_set_ex_data(data, index, meter) == 1);
     SSL_set_msg_callback(static_cast<SSL*>(parent), HandshakeMeter::observe_message);
     SSL_set_msg_callback_arg(static_cast<SSL*>(parent), meter);
@@ -109,15 +110,15 @@ void HandshakeBudget::add_cost(Duration cost) {
   full_time_ = std::max(full_time_, read_clock_()) + kRefillDivisor * cost;
 }
 
-std::shared_ptr<const std::atomic<bool>> meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
-                                                         const std::function<void()>& create_connection) {
+std::shared_ptr<const HandshakeResult> meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
+                                                       const std::function<void()>& create_connection) {
   static std::once_flag registration_flag;
   std::call_once(registration_flag, register_meters);
   MeterRequest request{budget, nullptr};
   current_request = &request;
   create_connection();
   current_request = nullptr;
-  return request.is_authenticated;
+  return request.result;
 }
 
 }  // namespace tideline

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/clock.h"
+#include "net/openssl_handles.h"
 
 namespace tideline {
 
@@ -35,10 +36,17 @@ class HandshakeBudget {
   Time full_time_;
 };
 
+struct HandshakeResult {
+  // Set once the client has proved that it owns a valid certificate.
+  std::atomic<bool> is_authenticated = false;
+  // From that certificate to the authority. Requires is_authenticated.
+  net::OpenSslHandle<STACK_OF(X509)> chain;
+};
+
 // Calls `create_connection`, and charges the handshake of the TLS connection that it creates on this thread
-// to `budget`. The charge is refunded once the client has proved that it owns a valid certificate. Returns a
-// flag that is set at that time, or null if the connection has no TLS.
-std::shared_ptr<const std::atomic<bool>> meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
-                                                         const std::function<void()>& create_connection);
+// to `budget`. The charge is refunded once the client is authenticated. Returns null if the connection has no
+// TLS.
+std::shared_ptr<const HandshakeResult> meter_handshake(const std::shared_ptr<HandshakeBudget>& budget,
+                                                       const std::function<void()>& create_connection);
 
 }  // namespace tideline
