@@ -9,7 +9,7 @@ namespace tideline {
 namespace {
 
 // They fit one transaction, even with the longest keys.
-constexpr size_t kMaxUnmarkedRowCount = 2000;
+constexpr size_t kMaxStampedRowCount = 2000;
 
 bool is_denied(const client::Result& result) {
   return result.message.starts_with(client::kDenialMessagePrefix);
@@ -64,11 +64,12 @@ class PermissionProbe {
 
 void ClusterCheck::add_row(const InputRow& row) {
   is_first_byte_[static_cast<uint8_t>(row.partition.front())] = true;
-  if (row.is_history || !has_stamp_suffix(row.item) || unmarked_rows_.size() == kMaxUnmarkedRowCount) return;
+  if (!has_stamp_suffix(row.item)) return;
+  StampedRows& rows = row.is_history ? history_rows_ : unmarked_rows_;
   const std::string_view stem = row.item.substr(0, row.item.size() - kStampSuffixBytes);
-  if (!unmarked_rows_.contains(stem))
-    unmarked_rows_.emplace(stem,
-                           UnmarkedRow{std::string(row.partition), std::string(row.item), row.line_number});
+  const auto entry = rows.find(stem);
+  if (entry == rows.end() ? rows.size() < kMaxStampedRowCount : row.item < entry->second.item)
+    rows[std::string(stem)] = {std::string(row.partition), std::string(row.item), row.line_number};
 }
 
 std::optional<client::Result> ClusterCheck::probe_cluster(const InputFile& file, bool overwrites,
@@ -86,25 +87,32 @@ std::optional<client::Result> ClusterCheck::probe_cluster(const InputFile& file,
   } else if (result.counts.send_count == 0) {
     return result;
   }
-  check_unmarked_rows(file, client);
+  // A put of an unmarked row makes the cluster note its prefix, even in a probe, so that probe comes last.
+  for (const bool is_history : {true, false}) check_stamped_rows(is_history, file, client);
   return std::nullopt;
 }
 
 // A retention covers the items with its prefix in all partitions, so one partition serves for all rows.
-void ClusterCheck::check_unmarked_rows(const InputFile& file, client::Client& client) const {
-  if (unmarked_rows_.empty()) return;
-  const std::string& partition = unmarked_rows_.begin()->second.partition;
+void ClusterCheck::check_stamped_rows(bool is_history, const InputFile& file, client::Client& client) const {
+  const StampedRows& rows = is_history ? history_rows_ : unmarked_rows_;
+  if (rows.empty()) return;
+  const std::string& partition = rows.begin()->second.partition;
   client::Transaction transaction;
-  for (const auto& [stem, row] : unmarked_rows_) transaction.put(partition, row.item, "");
+  for (const auto& [stem, row] : rows)
+    is_history ? transaction.put_history(partition, row.item, "") : transaction.put(partition, row.item, "");
   // It fails, so that the puts have no effect.
   transaction.check(partition, 0);
   const client::Result result = send_probe(client, transaction, partition);
   if (result.reject_reason != client::RejectReason::kReservedItem) return;
-  const UnmarkedRow& row = std::next(unmarked_rows_.begin(), result.failed_operation)->second;
+  const StampedRow& row = std::next(rows.begin(), result.failed_operation)->second;
   throw ReservedItemError(fmt::format(
-      "{}: line {}: item {} ends like a stamp and would expire, but is not marked as history; nothing "
-      "was imported. If such rows are history, pass --history PREFIX",
-      file.path.string(), row.line_number, quote_input(row.item)));
+      "{}: line {}: item {} {}; nothing was imported", file.path.string(), row.line_number,
+      quote_input(row.item),
+      is_history
+          ? "is history from a time that an earlier retention has expired, which `retention show` prints; "
+            "remove such rows, or give their items another prefix"
+          : "ends like a stamp and would expire, but is not marked as history; if such rows are history, "
+            "pass --history PREFIX"));
 }
 
 }  // namespace tideline

@@ -25,18 +25,20 @@ class ClusterCheck {
                                               const client::ClientOptions& options) const;
 
  private:
-  // A row that is not marked as history, although its item ends like a stamp.
-  struct UnmarkedRow {
+  // A row whose item ends like a stamp.
+  struct StampedRow {
     std::string partition;
     std::string item;
     uint64_t line_number = 0;
   };
+  // The oldest one for each item without its stamp.
+  using StampedRows = std::map<std::string, StampedRow, std::less<>>;
 
-  void check_unmarked_rows(const InputFile& file, client::Client& client) const;
+  void check_stamped_rows(bool is_history, const InputFile& file, client::Client& client) const;
 
   std::array<bool, 256> is_first_byte_{};
-  // The first one for each item without its stamp.
-  std::map<std::string, UnmarkedRow, std::less<>> unmarked_rows_;
+  StampedRows history_rows_;
+  StampedRows unmarked_rows_;
 };
 
 }  // namespace tideline

@@ -202,7 +202,7 @@ def test_row_that_the_cluster_denies_is_reported_before_the_first_write(tmp_path
         assert read_balances(cluster, "tokyo/") == {index: index for index in range(2000)}
 
 
-def test_unmarked_history_is_reported_before_the_first_write(tmp_path):
+def test_history_that_would_expire_is_reported_before_the_first_write(tmp_path):
     suffix = (time.time_ns() // 1000).to_bytes(8, "big") + bytes(8)
     items = [b"balance", b"due/" + suffix, b"history/" + suffix]
     rows = [
@@ -216,3 +216,12 @@ def test_unmarked_history_is_reported_before_the_first_write(tmp_path):
         assert 'line 3: item "history/' in cluster.run_command("import", str(path), expected_status=2)
         assert read_balances(cluster, "") == {}
         assert "imported 3 rows" in cluster.run_command("import", str(path), "--history", "history/")
+
+        # The horizon of a short retention stays when that retention ends.
+        cluster.run_command("retention", "set", "--history", "history/=1s", "--confirm")
+        wait_until(lambda: "virginia/ann" not in cluster.run_command("export", "--timeout=120"))
+        cluster.run_command("retention", "set", "--history", "history/=forever", "--confirm")
+        arguments = ("import", str(path), "--history=history/", "--add-prefix=virginia/2/")
+        output = cluster.run_command(*arguments, "--progress", str(tmp_path / "second"), expected_status=2)
+        assert "line 3: " in output and "an earlier retention has expired" in output
+        assert read_balances(cluster, "virginia/2/") == {}
