@@ -10,4 +10,4 @@
 
 **Test.** `test_starts_at_the_call_although_an_archiver_answers_later` in `tests/conformance`, `tests/python/test_feed.py` and `StartClockTest`.
 
-**Cost.** Two new request fields, so the fix needs a new library and a new archiver. A consumer with a wrong clock starts up to 10 s off.
+**Cost.** Two new request fields, so the fix needs a new library and a new archiver. A consumer with a wrong clock starts up to 10 s off. One that starts before the archive does now fails, like one with such a cursor.

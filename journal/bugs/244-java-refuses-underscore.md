@@ -10,4 +10,4 @@
 
 **Test.** `test_asks_every_address_of_a_name` in `tests/conformance`.
 
-**Cost.** None.
+**Cost.** None. Such a name still needs a `serverName` with TLS.

@@ -2,7 +2,7 @@
 
 **Found by** a design review (a model) in Go, and by the new test in TypeScript.
 
-**Symptom.** With a scripted node that answers a page as committed, a pass ended successfully without rows. No real node is known to give such an answer.
+**Symptom.** With a scripted node that answers a page as committed, a pass ended successfully without rows, or in Go crashed. No real node is known to give such an answer.
 
 **Cause.** Go did not check the outcome, and TypeScript accepted a commit without a page.
 

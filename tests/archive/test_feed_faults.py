@@ -3,10 +3,12 @@
 import subprocess
 import tomllib
 
+import grpc
 import pytest
 from archive_support import (
     CLUSTER_OPTIONS,
     PROGRAM,
+    SITES,
     connect_client,
     read_status,
     run_cluster,
@@ -15,6 +17,8 @@ from archive_support import (
     send_payments,
     wait_until,
 )
+
+from tideline.v1 import feed_pb2
 
 
 def test_running_archivers_serve_the_feed_through_an_added_node(tmp_path):
@@ -53,3 +57,35 @@ def test_archiver_fails_if_it_stops_before_its_first_base(tmp_path):
             archiver.terminate()
             assert "nothing is restorable yet" in archiver.stderr.read()
             assert archiver.wait() == 1
+
+
+def test_cluster_with_a_client_proxy_has_a_feed(tmp_path):
+    options = ["--archive", tmp_path / "archive", "--proxy-clients", *CLUSTER_OPTIONS]
+    with run_cluster(tmp_path, *options) as cluster:
+        cluster.run_command("add", "virginia/ann", "balance", "1", "--id=deposit-1", "--timeout=120")
+        assert "deposit-1" in cluster.run_command("feed", "--from=oldest", "--until=now", "--timeout=120")
+
+
+def read_batches(address, request):
+    with grpc.insecure_channel(address) as channel:
+        serializers = feed_pb2.FeedRequest.SerializeToString, feed_pb2.FeedBatch.FromString
+        yield from channel.unary_stream("/tideline.v1.Feed/ReadFeed", *serializers)(request, timeout=120)
+
+
+def test_archiver_that_reaches_only_its_own_copies_ends_its_streams(tmp_path):
+    options = ["--archive", tmp_path / "archive", "--leader-site=virginia", *CLUSTER_OPTIONS]
+    with run_cluster(tmp_path, *options, shard_count=5) as cluster:
+        cluster.run_command("feed", "--site=virginia", "--until=now", "--timeout=120")
+        [directory] = read_batches(cluster.endpoints[0], feed_pb2.FeedRequest())
+        token = cluster.run_command("add", "virginia/ann", "balance", "1", "--print-token", "--timeout=120")
+        request = feed_pb2.FeedRequest(cursor=bytes.fromhex(token))
+        batches = read_batches(directory.server_addresses[0], request)
+        # The cursor of an idle cluster advances, so an idle stream never counts as stalled.
+        cursors = set()
+        while len(cursors) < 5:
+            cursors.add(next(batches).cursor)
+        for site in SITES[1:]:
+            cluster.run_command("cluster", "fault", "kill", site)
+        with pytest.raises(grpc.RpcError) as error:
+            list(batches)
+        assert error.value.code() == grpc.StatusCode.UNAVAILABLE

@@ -17,6 +17,10 @@ constexpr Duration kWaitInterval = std::chrono::milliseconds(250);
 constexpr Duration kStartTimeout = std::chrono::seconds(3);
 // A consumer that restarts within this time continues from memory.
 constexpr Duration kIdleTimeout = std::chrono::seconds(30);
+// The logs advance also without writes. If they do not, this archiver may be cut off while others work.
+constexpr Duration kLiveStallTimeout = std::chrono::seconds(10);
+// A stream that is behind loses its partial reads when it ends.
+constexpr Duration kCatchUpStallTimeout = std::chrono::seconds(45);
 constexpr int kMaxLaggingStreamCount = 16;
 constexpr size_t kMaxReadAheadBytes = size_t{32} << 20;
 constexpr uint32_t kMaxConsumerCount = 4096;
@@ -57,12 +61,13 @@ class FeedService::Stream {
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
                      [this](const v1::FeedBatch& batch) { send_batch(batch); });
-    // A batch restarts the consumer's timeout, so a stream that needs an unreadable archive must fail before
-    // it.
-    if (start_clock && !builder_->has_reached_end() &&
-        !live_feed_->find_first_step(*start_clock, kWaitInterval)) {
+    // A batch restarts the consumer's timeout and gives it a cursor, so a stream that needs an unreadable or
+    // missing part of the archive must fail before it.
+    const uint64_t cursor_clock = builder_->get_cursor_clock();
+    if ((start_clock || !request_.from_oldest()) && !builder_->has_reached_end() &&
+        !live_feed_->find_first_step(cursor_clock, kWaitInterval)) {
       run_in_parallel(service_.sources_.client.get_shard_count(), kRequestThreadCount, [&](size_t shard) {
-        ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_state(*start_clock);
+        ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_state(cursor_clock);
       });
     }
     builder_->flush_batch();
@@ -118,18 +123,32 @@ class FeedService::Stream {
     last_send_time_ = read_monotonic_clock();
   }
 
-  void add_step(const FeedStep& step, bool is_ordered) {
+  void add_step(const FeedStep& step, bool is_ordered, Duration stall_timeout) {
     if (context_.IsCancelled()) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
+    const bool has_progress = step.resolved_clock > resolved_clock_ || (!is_ordered && !step.whole.empty());
+    resolved_clock_ = std::max(resolved_clock_, step.resolved_clock);
+    if (!has_progress && read_monotonic_clock() >= progress_time_ + stall_timeout)
+      throw StreamError(grpc::UNAVAILABLE, "the log of a shard does not advance at this archiver");
+    const Time send_start_time = read_monotonic_clock();
     builder_->add_step(step, is_ordered);
     if (read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval) builder_->flush_batch();
+    // A wait for the consumer is no stall.
+    const Time now = read_monotonic_clock();
+    progress_time_ = has_progress ? now : progress_time_ + (now - send_start_time);
+  }
+
+  void reset_progress() {
+    resolved_clock_ = 0;
+    progress_time_ = read_monotonic_clock();
   }
 
   // Returns at the end of the stream, or if the consumer has fallen behind.
   void follow_live_feed(uint64_t step_number) {
+    reset_progress();
     while (!builder_->has_reached_end()) {
       const std::shared_ptr<const FeedStep> step = live_feed_->read_step(step_number, kWaitInterval);
       if (step == nullptr) return;
-      add_step(*step, !request_.unordered());
+      add_step(*step, !request_.unordered(), kLiveStallTimeout);
     }
   }
 
@@ -143,9 +162,13 @@ class FeedService::Stream {
           fmt::format("the archiver has its limit of {} streams that are behind", kMaxLaggingStreamCount));
     }
     ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), kMaxReadAheadBytes);
+    reset_progress();
     while (!builder_->has_reached_end() &&
-           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0)))
-      add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true);
+           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0))) {
+      // The search for the cursor is no stall.
+      if (!reader.get_start_clock()) reset_progress();
+      add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true, kCatchUpStallTimeout);
+    }
   }
 
   FeedService& service_;
@@ -157,6 +180,9 @@ class FeedService::Stream {
   std::shared_ptr<const LiveFeed> live_feed_;
   std::optional<BatchBuilder> builder_;
   Time last_send_time_;
+  // The highest of the current reader's steps, and when a step last brought anything new.
+  uint64_t resolved_clock_ = 0;
+  Time progress_time_;
 };
 
 grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
