@@ -6,7 +6,7 @@
 
 **Cause.** The recipes lacked the checks of the tutorial, and their tests used only valid input.
 
-**Fix.** Amounts must be positive, and credits have `must_exist`. The expiry is part of the hold's name, and the payer is part of its item in the list. The cluster's time decides a release, which adds only if the hold exists.
+**Fix.** Amounts must be positive, and credits have `must_exist`. The expiry is part of the hold's name, and the payer is part of its item in the list. The cluster's time decides a release, which adds only if the hold exists. The wallet examples of Go, Java and TypeScript also accepted negative amounts, and now refuse them.
 
 **Test.** `tests/client_cluster/test_recipes.py` runs the printed code. Its test of the release was replaced, since it captured an expired hold. Four tests in `test_expressions.py` now create their payees.
 

@@ -34,6 +34,37 @@ def test_wallet_pays_once_through_faults(installation, cluster):
             cluster.run_command("cluster", "up")
 
 
+# Each prints the error of a wallet without a client.
+NEGATIVE_PAYMENTS = {
+    "go": """package main
+import "fmt"
+func main() { fmt.Println(wallet{}.transferMoney(nil, payment{"id", "ann", "ben", -5})) }
+""",
+    "typescript": """import { Wallet } from "./wallet.mjs";
+const payment = { id: "id", payer: "ann", payee: "ben", amount: -5 };
+new Wallet(undefined as never).transferMoney(payment).catch(console.log);
+""",
+    "java": """class Main {
+  public static void main(String[] arguments) {
+    try {
+      new Wallet(null).transferMoney(new Wallet.Payment("id", "ann", "ben", -5));
+    } catch (IllegalArgumentException exception) {
+      System.out.println(exception);
+    }
+  }
+}
+""",
+}
+
+
+def test_wallet_refuses_a_negative_amount(installation, tmp_path):
+    main_path = tmp_path / installation.main_file
+    main_path.write_text(NEGATIVE_PAYMENTS[installation.name])
+    wallet_paths = (installation.library_directory / "examples/wallet").glob("[Ww]allet.*")
+    command = installation.build_program("negative_payment", [main_path, *wallet_paths])
+    assert "must be positive" in installation.run_program(*command)
+
+
 @pytest.mark.libraries("go")
 def test_generated_code_is_current(installation, tmp_path):
     def read_files(directory):

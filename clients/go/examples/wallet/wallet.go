@@ -28,6 +28,9 @@ func (w wallet) openAccounts(ctx context.Context, requestID string, accounts []s
 
 // transferMoney is rejected if the payer lacks funds or the payee does not exist.
 func (w wallet) transferMoney(ctx context.Context, p payment) error {
+	if p.amount <= 0 {
+		return fmt.Errorf("amount is %d; it must be positive", p.amount)
+	}
 	transaction := tideline.NewTransaction().
 		Add(p.payer, "balance", -p.amount, tideline.Min(0)).
 		Add(p.payee, "balance", p.amount, tideline.MustExist()).

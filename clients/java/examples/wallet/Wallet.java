@@ -33,6 +33,8 @@ final class Wallet {
 
   /** The result is Rejected if the payer lacks funds or the payee does not exist. */
   CompletableFuture<Result> transferMoney(Payment payment) {
+    if (payment.amount <= 0)
+      throw new IllegalArgumentException("amount is " + payment.amount + "; it must be positive");
     Transaction transaction = new Transaction();
     transaction.add(Key.of(payment.payer, "balance"), -payment.amount, AddOption.min(0))
         .add(Key.of(payment.payee, "balance"), payment.amount, AddOption.mustExist())

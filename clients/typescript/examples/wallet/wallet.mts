@@ -20,12 +20,13 @@ export class Wallet {
   }
 
   /** Throws FailedError if the payer lacks funds or the payee does not exist. */
-  transferMoney({ id, payer, payee, amount }: Payment): Promise<void> {
+  async transferMoney({ id, payer, payee, amount }: Payment): Promise<void> {
+    if (!(amount > 0)) throw new RangeError(`amount is ${amount}; it must be positive`);
     const transaction = new Transaction()
       .add(payer, "balance", -amount, { min: 0 })
       .add(payee, "balance", amount, { mustExist: true })
       .putStamped(payer, "history/", `${amount} to ${payee}`);
-    return this.#settleRequest(id, transaction);
+    await this.#settleRequest(id, transaction);
   }
 
   /** Returns the balances at one point in time, by index in `accounts`. */
