@@ -116,6 +116,7 @@ var errRedirected = errors.New("the node has named the archivers")
 func (r *feedReader) readBatches(ctx context.Context) error {
 	startTime := time.Now()
 	lastStreamTime := startTime
+	var failedCursor []byte
 	for r.client.getStopError(ctx) == nil {
 		clusterID, nodes := r.client.listFeedTargets()
 		r.request.ClusterId, r.request.StartTime, r.request.StartAgeMs = clusterID, 0, 0
@@ -153,8 +154,13 @@ func (r *feedReader) readBatches(ctx context.Context) error {
 				r.adaptBatchTimeout(r.batchTimeout)
 			}
 		}
-		if hasBatch {
+		// A stream that fails again at the same cursor does not restart the timeout.
+		isUnavailable := status.Code(err) == codes.Unavailable
+		if hasBatch && !(isUnavailable && bytes.Equal(failedCursor, r.request.Cursor)) {
 			lastStreamTime = time.Now()
+			if isUnavailable {
+				failedCursor = r.request.Cursor
+			}
 		}
 		if time.Since(lastStreamTime) >= r.client.options.Timeout {
 			return fmt.Errorf("%w (%s: %s)", ErrFeedUnavailable, target.name, message)

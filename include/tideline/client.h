@@ -82,7 +82,7 @@ class Client {
   // Calls `consume` on this thread with each batch of the change feed, at least once a second, until it
   // returns false or the feed reaches the end that `options` sets. The batch is valid only during the call.
   // After a failure, the feed continues at the last cursor. Throws FeedError if the cluster refuses the
-  // request, or no archiver has begun a stream for ClientOptions::timeout.
+  // request, or no archiver has served it for ClientOptions::timeout.
   void read_feed(const FeedOptions& options, const std::function<bool(const FeedBatch&)>& consume) const;
 
   // Runs `task` on the client's thread at `time`, or under load up to ClientOptions::batch_interval later.

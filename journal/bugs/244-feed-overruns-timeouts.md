@@ -6,8 +6,8 @@
 
 **Cause.** The timeout was checked only after a whole round over the addresses. `setTimeout` replaces a delay above 2^31 ms by 1 ms.
 
-**Fix.** The timeout is checked after each failed attempt. It counts from the end of the last stream, so that a long wait for a large batch does not use it up. TypeScript's timer is at most a day.
+**Fix.** The timeout is checked after each failed attempt. It counts from the end of the last stream, so that a long wait for a large batch does not use it up. A stream that fails as `UNAVAILABLE` at the cursor of the previous such failure does not restart it, or a lasting error after the first batch would be retried for ever. A stalled stream ends as `ABORTED`, so consumers still wait for a shard's leader. TypeScript's timer is at most a day.
 
-**Test.** `test_gives_up_at_its_timeout_although_archivers_remain` and `test_a_very_long_failover_timeout_does_not_overflow` in `tests/conformance`.
+**Test.** `test_gives_up_at_its_timeout_although_archivers_remain`, `test_gives_up_if_every_stream_fails_at_the_same_cursor` and `test_a_very_long_failover_timeout_does_not_overflow` in `tests/conformance`.
 
 **Cost.** Silent servers can use up the timeout before a working one is tried. The last attempt may still exceed it by 5 s.

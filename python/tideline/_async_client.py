@@ -123,7 +123,7 @@ class AsyncClient:
         """Iterate over the batches of the change feed, which come at least once a second and may be empty.
 
         After a failure, the feed continues at the last cursor. It raises FeedError if the cluster refuses the
-        request, or no archiver has begun a stream for ClientOptions.timeout.
+        request, or no archiver has served it for ClientOptions.timeout.
         """
         return self._dispatcher.make_feed_reader(options).iterate_batches_async(self._bind_loop)
 

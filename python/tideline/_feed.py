@@ -148,9 +148,9 @@ class FeedReader:
 
     def iterate_batches(self, loop: asyncio.AbstractEventLoop) -> Generator[FeedBatch, None, None]:
         """`loop` runs the client's dispatcher."""
-        deadline = time.monotonic() + self._timeout
+        deadline, failed_cursor = time.monotonic() + self._timeout, b""
         for address in self._iterate_addresses(loop):
-            has_batch, failure = False, ""
+            has_batch, is_repeated, failure = False, False, ""
             try:
                 for batch in self._read_stream(address):
                     yield _decode_batch(batch)
@@ -167,10 +167,13 @@ class FeedReader:
                 is_silent = error.code() == grpc.StatusCode.CANCELLED
                 if is_silent and has_batch:
                     self._adapt_batch_timeout(self._batch_timeout)
+                if has_batch and error.code() == grpc.StatusCode.UNAVAILABLE:
+                    is_repeated, failed_cursor = failed_cursor == self._request.cursor, self._request.cursor
                 failure = "the server is silent" if is_silent else error.details()
             finally:
                 self.close_stream()
-            if has_batch:
+            # A stream that fails again at the same cursor does not restart the timeout.
+            if has_batch and not is_repeated:
                 deadline = time.monotonic() + self._timeout
             if time.monotonic() >= deadline:
                 raise FeedError(f"the change feed is unavailable ({address.target}: {failure})")

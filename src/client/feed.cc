@@ -187,7 +187,10 @@ class FeedReader {
     if (has_batch) {
       if (status.ok()) return true;
       if (status.error_code() == grpc::DEADLINE_EXCEEDED) adapt_batch_timeout(batch_timeout_);
-      deadline_ = get_deadline(timeout_);
+      // A stream that fails again at the same cursor does not restart the timeout.
+      if (status.error_code() != grpc::UNAVAILABLE ||
+          std::exchange(failed_cursor_, request_.cursor()) != request_.cursor())
+        deadline_ = get_deadline(timeout_);
     }
     throw_if_permanent(status);
     if (Clock::now() < deadline_) return false;
@@ -208,6 +211,7 @@ class FeedReader {
   const Clock::duration silence_timeout_;
   Clock::duration batch_timeout_ = silence_timeout_;
   Clock::time_point deadline_ = get_deadline(timeout_);
+  std::string failed_cursor_;
   v1::FeedRequest request_;
   v1::FeedBatch message_;
   BatchConverter converter_;

@@ -88,4 +88,4 @@ def test_archiver_that_reaches_only_its_own_copies_ends_its_streams(tmp_path):
             cluster.run_command("cluster", "fault", "kill", site)
         with pytest.raises(grpc.RpcError) as error:
             list(batches)
-        assert error.value.code() == grpc.StatusCode.UNAVAILABLE
+        assert error.value.code() in (grpc.StatusCode.ABORTED, grpc.StatusCode.UNAVAILABLE)

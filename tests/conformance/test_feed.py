@@ -155,6 +155,14 @@ def test_gives_up_at_its_timeout_although_archivers_remain(client, start_feed):
     assert (result.outcome, second.requests) == ("unavailable", []) and "silent" in result.message
 
 
+def test_gives_up_if_every_stream_fails_at_the_same_cursor(client, start_feed):
+    # The pause keeps the failure from overtaking the batch.
+    script = [proto.FeedBatch(cursor=b"0"), lambda: time.sleep(0.1), grpc.StatusCode.UNAVAILABLE]
+    client.connect(start_feed(script), timeout_ms=2000)
+    result = client.read_feed(cursor=b"0")
+    assert result.outcome == "unavailable" and "scripted failure" in result.message
+
+
 def test_waits_longer_for_a_batch_that_is_slow_to_arrive(client, start_feed):
     archiver = start_feed([proto.FeedBatch(cursor=b"0"), lambda: time.sleep(5), make_batch(b"1")])
     client.connect(archiver, failover_timeout_ms=100)

@@ -5,7 +5,7 @@ import Long from "long";
 import { api } from "./api";
 import { type Bytes, checkOptions, convertBytes, type OptionTypes } from "./arguments";
 import type { FeedTargets } from "./endpoints";
-import { decodeBytes, decodeInteger, type Value } from "./result";
+import { decodeBytes, decodeInteger, EMPTY_BYTES, type Value } from "./result";
 import type { ChannelFactory } from "./stream";
 
 /** A stream is replaced if it has no batch for this long plus the failover timeout. */
@@ -156,6 +156,7 @@ export class FeedReader {
     const { closeSignal, listTargets, timeoutMs } = this.settings;
     const request = buildRequest(this.options);
     let deadline = performance.now() + timeoutMs;
+    let failedCursor = EMPTY_BYTES;
     while (true) {
       closeSignal.throwIfAborted();
       const { clusterId, nodes } = listTargets();
@@ -165,6 +166,7 @@ export class FeedReader {
         continue;
       }
       let hasBatch = false;
+      let isRepeated = false;
       let failure = "";
       try {
         const batches = this.#readStream(target, this.#completeRequest(request, clusterId));
@@ -184,9 +186,14 @@ export class FeedReader {
         if ([INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED].includes(code))
           throw new FeedError("refused", details);
         if (code === CANCELLED && hasBatch) this.#adaptBatchTimeout(this.#batchTimeout);
+        if (code === grpc.status.UNAVAILABLE && hasBatch) {
+          isRepeated = failedCursor.equals(decodeBytes(request.cursor));
+          failedCursor = decodeBytes(request.cursor);
+        }
         failure = code === CANCELLED ? "the server is silent" : details;
       }
-      if (hasBatch) deadline = performance.now() + timeoutMs;
+      // A stream that fails again at the same cursor does not restart the timeout.
+      if (hasBatch && !isRepeated) deadline = performance.now() + timeoutMs;
       if (performance.now() >= deadline) {
         throw new FeedError("unavailable", `the change feed is unavailable (${target.name}: ${failure})`);
       }

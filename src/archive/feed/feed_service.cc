@@ -128,7 +128,7 @@ class FeedService::Stream {
     const bool has_progress = step.resolved_clock > resolved_clock_ || (!is_ordered && !step.whole.empty());
     resolved_clock_ = std::max(resolved_clock_, step.resolved_clock);
     if (!has_progress && read_monotonic_clock() >= progress_time_ + stall_timeout)
-      throw StreamError(grpc::UNAVAILABLE, "the log of a shard does not advance at this archiver");
+      throw StreamError(grpc::ABORTED, "the log of a shard does not advance at this archiver");
     const Time send_start_time = read_monotonic_clock();
     builder_->add_step(step, is_ordered);
     if (read_monotonic_clock() >= last_send_time_ + kHeartbeatInterval) builder_->flush_batch();

@@ -1,5 +1,6 @@
 package tideline.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -52,6 +53,7 @@ final class FeedReader {
   private final double silenceTimeoutMs;
   private double batchTimeoutMs;
   private double lastStreamTime;
+  private ByteString failedCursor;
 
   FeedReader(Client client, FeedRequest request, Predicate<FeedBatch> consumer) {
     this.client = client;
@@ -125,7 +127,12 @@ final class FeedReader {
               return true;
             if (event == null)
               adaptBatchTimeout(batchTimeoutMs);
-            lastStreamTime = client.getTime();
+            // A stream that fails again at the same cursor does not restart the timeout.
+            boolean isUnavailable = event != null && status.getCode() == Status.Code.UNAVAILABLE;
+            if (!(isUnavailable && request.getCursor().equals(failedCursor)))
+              lastStreamTime = client.getTime();
+            if (isUnavailable)
+              failedCursor = request.getCursor();
           }
           handleFailure(target, status);
           return false;
