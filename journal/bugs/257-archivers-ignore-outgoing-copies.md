@@ -8,6 +8,6 @@
 
 **Fix.** `list_replicas` also returns the nodes that the shard is leaving, and their archivers keep the shard until the move is complete.
 
-**Test.** `test_reads_a_shard_whose_three_copies_are_all_moving` in `tests/archive/test_archiver_faults.py`.
+**Test.** `ReplicaClientTest.ListsTheNodesThatAShardIsLeavingAfterItsNewOnes`. A test with processes, whose new nodes were down, also passed without the fix, and was dropped.
 
 **Cost.** During a move, an idle shard is polled on up to six nodes.

@@ -95,8 +95,6 @@ void try_open_archive(const archive::Archive& archive, archive::Spool& spool) {
     spool.record_found_archive();
   } catch (const archive::ForeignArchiveError&) {
     throw;
-  } catch (const archive::DamagedObjectError&) {
-    throw;
   } catch (const std::runtime_error& error) {
     // An archive that has worked may also refuse expired credentials, or be on a failing volume.
     if (!spool.has_found_archive() && dynamic_cast<const archive::StoreOutageError*>(&error) == nullptr)

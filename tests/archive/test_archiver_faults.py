@@ -1,7 +1,6 @@
 """An archiver either makes confirmed transactions restorable, or says that it has not."""
 
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -101,15 +100,15 @@ def test_repairs_a_gap_from_the_nodes(cluster, url, tmp_path):
 
 
 def test_a_stop_archives_the_child_of_a_split_that_it_has_not_seen(cluster, url, tmp_path):
-    with run_archiver(cluster, url) as archiver:
-        wait_until(lambda: read_status(url)["restorable"])
-        archiver.send_signal(signal.SIGSTOP)
-        cluster.run_command("split-shard", "1", "--timeout=120s")
-        rows = take_snapshot(cluster, range(50))[1]
-        archiver.terminate()
-        archiver.send_signal(signal.SIGCONT)
-        assert archiver.wait(120) == 0, archiver.read_log()
-    check_restored_rows(tmp_path / "restored", url, rows, shard_count=SHARD_COUNT)
+    # In each round, a poll of the topology may come between the split and the stop.
+    for shard in range(4):
+        with run_archiver(cluster, url) as archiver, connect_client(cluster) as client:
+            wait_until(lambda: read_status(url)["restorable"])
+            cluster.run_command("split-shard", str(shard), "--timeout=120s")
+            token = max(result.token for result in send_payments(client, range(20 * shard, 20 * shard + 20)))
+            stop_archiver(archiver)
+        assert is_restorable(url, token)
+    check_restored_rows(tmp_path / "restored", url, take_snapshot(cluster, [])[1], shard_count=SHARD_COUNT)
 
 
 def test_a_stop_fails_if_the_cluster_does_not_answer(cluster, url):
@@ -135,21 +134,6 @@ def test_a_move_and_a_split_interrupt_no_consumer(cluster, url):
         assert len(set(request_ids)) == 30
         wait_until(lambda: is_restorable(url, token))
         assert archiver.read_log().count("serving the feed") == 1
-
-
-def test_reads_a_shard_whose_three_copies_are_all_moving(url, tmp_path):
-    with run_cluster(tmp_path, *CLUSTER_OPTIONS, "--nodes-per-site=2", shard_count=1) as cluster:
-        sources = re.findall(r"[a-z]+-\d", cluster.run_command("locate", "a").split("copies")[-1])[:3]
-        targets = [source[:-1] + {"1": "2", "2": "1"}[source[-1]] for source in sources]
-        for source, target in zip(sources, targets):
-            cluster.run_command("cluster", "fault", "degrade", target, "--delay=10s")
-            cluster.run_command("move-replica", "0", source, target, "--no-wait", "--timeout=120s")
-        for target in targets:
-            cluster.run_command("cluster", "fault", "kill", target)
-        with run_archiver(cluster, url, "--no-feed"):
-            wait_until(lambda: read_status(url)["restorable"])
-            token = cluster.run_command("put", "a", "name", "Alice", "--print-token", "--timeout=120")
-            wait_until(lambda: is_restorable(url, bytes.fromhex(token)))
 
 
 def test_a_backup_that_starts_during_an_outage_follows_the_stored_topology(cluster, url, tmp_path):
@@ -218,4 +202,5 @@ def test_an_erasure_waits_for_the_archiver_and_then_leaves_the_archive(url, tmp_
         assert len(read_status(url)["restorable"]) == 1
         with run_archiver(cluster, url, "--keep=1s"):
             wait_until(lambda: not find_objects_with_value(url, value))
+            wait_until(lambda: len(list(url.glob("base/*/*"))) == 1)
         run_tideline("archive", "verify", url)

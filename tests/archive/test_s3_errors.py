@@ -145,12 +145,12 @@ def test_an_archiver_stops_with_an_error_while_the_server_hangs(cluster, server)
 
 def test_status_reports_a_prune_that_keeps_failing(cluster, server):
     def list_problems():
-        return read_status(URL).get("problems")
+        return read_status(URL).get("problems", [])
 
     server.find_error = lambda request: (403, "AccessDenied") if request.command == "DELETE" else None
     with run_archiver(cluster, URL, "--base-interval=1s", "--keep=1s", name="pruner"):
-        wait_until(list_problems)
+        wait_until(lambda: any("task prune" in problem for problem in list_problems()))
         error = run_tideline("archive", "status", URL, "--max-age=1h", expected_status=1)
         assert "task prune has been failing" in error and "AccessDenied" in error
         server.find_error = lambda request: None
-        wait_until(lambda: list_problems() == [])
+        wait_until(lambda: read_status(URL).get("problems") == [])
