@@ -65,6 +65,7 @@ Gateway::Send& Gateway::create_send(ClientTag tag) {
   send.deadline = context_.clock.now + context_.options.send_timeout;
   sends_.push_back(std::move(created));
   ++pending_count_;
+  internal_count_ += tag.is_internal ? 1 : 0;
   return send;
 }
 
@@ -302,6 +303,7 @@ void Gateway::report_waits(const Send& send, Time start_time) {
 
 void Gateway::erase_send(Send& send) {
   --pending_count_;
+  internal_count_ -= send.tag.is_internal ? 1 : 0;
   if (send.is_successor) successor_deadlines_.erase({send.deadline, send.id});
   if (send.results.size() > kSmallOutputBytes) result_pool_.remove_bytes(send.origin, send.results.size());
   if (send.returned_submit != nullptr && send.returned_submit->size() > kSmallOutputBytes)

@@ -49,6 +49,8 @@ class Gateway final : public LocalGateway {
   // again.
   Time run_timers();
   uint64_t get_pending_count() const { return pending_count_; }
+  // The part of those with ClientTag::is_internal.
+  uint64_t get_internal_count() const { return internal_count_; }
 
  private:
   // Until it is decided, `dependencies` has the origin's prepare, and the tracker does not watch it.
@@ -124,6 +126,7 @@ class Gateway final : public LocalGateway {
   // The deadlines and ids of the reads that have needed proofs, in about the order of the deadlines.
   RingQueue<std::pair<Time, uint64_t>> proof_deadlines_;
   uint64_t pending_count_ = 0;
+  uint64_t internal_count_ = 0;
   MemoryPool& result_pool_;
   std::vector<Disruption> disruptions_;
   SendExplainer explainer_;

@@ -791,10 +791,11 @@ bool Worker::is_drained() const {
 
 WorkerStatus Worker::get_status() const {
   const WorkerServices& services = state_->services;
-  WorkerStatus status{.counters = services.counters,
-                      .pending_send_count = state_->get_pending_send_count(),
-                      .snapshot_read_count = state_->read_server.get_read_count(),
-                      .pin_count = state_->read_server.get_pins().get_count()};
+  WorkerStatus status{
+      .counters = services.counters,
+      .pending_send_count = state_->get_pending_send_count() - state_->gateway.get_internal_count(),
+      .snapshot_read_count = state_->read_server.get_read_count(),
+      .pin_count = state_->read_server.get_pins().get_count()};
   for (const auto& replica : state_->replicas) status.replicas.push_back(replica->get_status());
   for (const ShardId shard : state_->removed_shards)
     status.replicas.push_back({.shard = shard, .is_recovering = true});
