@@ -25,6 +25,8 @@ TestCluster::TestCluster(TestClusterOptions options) : options_(options), server
   config_.cluster_id = generate_cluster_id();
   config_.shard_count = kShardCount;
   config_.protocol.election_timeout = options.election_timeout;
+  // A test may stop a node several times without a handover, and start_all_nodes waits until it leads again.
+  config_.protocol.leader_probation = std::chrono::seconds(1);
   for (SiteId site = 0; site < kNodeCount; ++site) {
     const std::string name(1, static_cast<char>('a' + site));
     config_.sites.push_back({.name = name,

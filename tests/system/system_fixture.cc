@@ -27,7 +27,10 @@ void SystemTest::start_cluster(LocalClusterOptions options, uint64_t request_tim
 
   options.program = TIDELINE_PROGRAM;
   if (!options.shard_count) options.shard_count = 5;
-  cluster_ = LocalCluster::start_temporary(chaos::apply_chaos_defaults(options));
+  options = chaos::apply_chaos_defaults(options);
+  // A test may crash a node several times, and heal_cluster waits until it leads again.
+  options.protocol.value().leader_probation = std::chrono::seconds(1);
+  cluster_ = LocalCluster::start_temporary(options);
   const ClusterConfig& config = cluster_->get_config();
   admin_.emplace(config);
   for (const NodeConfig& node : config.nodes) {

@@ -18,12 +18,17 @@ bool PeerHealth::is_cut_off() const {
   return true;
 }
 
+bool PeerHealth::was_handed_over(const Leadership& leadership) const {
+  const ClusterView::Leader& leader = cluster_view_.get_leader(leadership.shard);
+  return leader.status.term > leadership.term && leader.last_failed_term < leadership.term;
+}
+
 void PeerHealth::update_nodes() {
   peers_.resize(topology_.nodes.size());
-  std::vector<bool> is_leading(peers_.size());
+  std::vector<std::optional<Leadership>> leaderships(peers_.size());
   for (ShardId shard = 0; shard < topology_.shards.size(); ++shard) {
-    if (const NodeId leader = cluster_view_.get_leader(shard).node; leader != kNoNode)
-      is_leading[leader] = true;
+    if (const ClusterView::Leader& leader = cluster_view_.get_leader(shard); leader.node != kNoNode)
+      leaderships[leader.node] = Leadership{shard, leader.status.term};
   }
   for (NodeId node = 0; node < peers_.size(); ++node) {
     Peer& peer = peers_[node];
@@ -37,10 +42,11 @@ void PeerHealth::update_nodes() {
     const bool has_restarted_undetected =
         peer.process_count != previous_count && previous_count > peer.failed_process_count;
     if (cluster_view_.is_reachable(node) && !has_restarted_undetected) {
-      if (cluster_view_.get_link(node).liveness == Liveness::kAlive) peer.was_leading = is_leading[node];
+      if (cluster_view_.get_link(node).liveness == Liveness::kAlive) peer.leadership = leaderships[node];
       continue;
     }
-    if (std::exchange(peer.was_leading, false) && !is_cut_off()) {
+    const std::optional<Leadership> leadership = std::exchange(peer.leadership, std::nullopt);
+    if (leadership && !was_handed_over(*leadership) && !is_cut_off()) {
       peer.failed_process_count = previous_count;
       if (peer.failure_count++ == 0) peer.decay_time = now_ + kFailureHalfLife;
     }

@@ -2,6 +2,7 @@
 // its process, so only its peers can tell that it keeps crashing.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "model/topology.h"
@@ -30,9 +31,14 @@ class PeerHealth {
   bool is_catching_up(NodeId node) const { return node < peers_.size() && now_ < peers_[node].catch_up_end; }
 
  private:
+  struct Leadership {
+    ShardId shard = 0;
+    Term term = 0;
+  };
   struct Peer {
-    // It led a shard when it was last heard. A planned stop hands all of them over before.
-    bool was_leading = false;
+    // A shard that it led when it was last heard. A planned stop hands all of them over, perhaps between two
+    // updates.
+    std::optional<Leadership> leadership;
     int failure_count = 0;
     // LinkState::process_count at the last update, and before the last failure, which must count only once.
     uint32_t process_count = 0;
@@ -45,6 +51,7 @@ class PeerHealth {
 
   // True if this node has no link to another site, so that the absence of a peer is no sign of its failure.
   bool is_cut_off() const;
+  bool was_handed_over(const Leadership& leadership) const;
 
   const Topology& topology_;
   const NodeId node_;
