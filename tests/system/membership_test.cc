@@ -1,5 +1,6 @@
 // Adding and removing nodes, and rolling upgrades, through the commands and under the checker's load.
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
 
@@ -46,6 +47,7 @@ class MembershipTest : public CommandTest {
 };
 
 TEST_F(MembershipTest, RollingUpgradeConfirmsEveryRequestAndEndsTheDowngrade) {
+  constexpr ClusterVersion kNextVersion = kNewestClusterVersion + 1;
   start_cluster();
   std::vector<std::string> endpoints = cluster_->get_config().get_client_endpoints(kVirginia);
   const auto client = chaos::create_client(cluster_->get_config(), endpoints);
@@ -59,9 +61,12 @@ TEST_F(MembershipTest, RollingUpgradeConfirmsEveryRequestAndEndsTheDowngrade) {
   });
 
   for (const NodeId node : {kVirginia, kOregon, kTokyo}) replace_node(node, TIDELINE_NEXT_PROGRAM);
-  EXPECT_THAT(run_on_cluster({"finalize-upgrade"}), is_failure("supports cluster versions up to 5, not 6"));
+  EXPECT_THAT(run_on_cluster({"finalize-upgrade"}),
+              is_failure(fmt::format("supports cluster versions up to {}, not {}", kNewestClusterVersion,
+                                     kNextVersion)));
   for (const NodeId node : {kOregon, kVirginia, kTokyo}) replace_node(node, TIDELINE_PROGRAM);
-  EXPECT_THAT(run_on_cluster({"finalize-upgrade"}), is_success("already uses cluster version 5"));
+  EXPECT_THAT(run_on_cluster({"finalize-upgrade"}),
+              is_success(fmt::format("already uses cluster version {}", kNewestClusterVersion)));
   for (const NodeId node : cluster_->find_nodes("all")) replace_node(node, TIDELINE_NEXT_PROGRAM);
   cluster_->stop_node(kSingapore);
   wait_until("no node has a link to singapore", [&] {
@@ -72,10 +77,12 @@ TEST_F(MembershipTest, RollingUpgradeConfirmsEveryRequestAndEndsTheDowngrade) {
   });
   EXPECT_THAT(run_on_cluster({"finalize-upgrade"}), is_failure("node singapore-1 is not connected"));
   heal_cluster();
-  EXPECT_THAT(run_on_cluster({"finalize-upgrade"}), is_success("now uses cluster version 6"));
+  EXPECT_THAT(run_on_cluster({"finalize-upgrade"}),
+              is_success(fmt::format("now uses cluster version {}", kNextVersion)));
   wait_for_confirmations();
   for (const NodeId node : cluster_->find_nodes("all")) {
-    wait_until("the node has switched", [&] { return get_node_status(node).cluster_version() == 6; });
+    wait_until("the node has switched",
+               [&] { return get_node_status(node).cluster_version() == kNextVersion; });
     EXPECT_EQ(get_node_status(node).counters().at("malformed_messages"), 0);
   }
 
@@ -87,14 +94,15 @@ TEST_F(MembershipTest, RollingUpgradeConfirmsEveryRequestAndEndsTheDowngrade) {
     std::vector<std::string> arguments = command;
     arguments.insert(arguments.end(), {"--config", "cluster.toml", "--node", "frankfurt-1"});
     EXPECT_THAT(run_program(arguments),
-                is_failure("has cluster version 6, but this release supports 5 to 5"));
+                is_failure(fmt::format("has cluster version {}, but this release supports {} to {}",
+                                       kNextVersion, kOldestClusterVersion, kNewestClusterVersion)));
   }
   EXPECT_EQ(describe_files(directory), files);
   heal_cluster();
   // A rebuilt node takes the version from its peers.
   cluster_->wipe_disk(kFrankfurt);
   heal_cluster();
-  EXPECT_EQ(get_node_status(kFrankfurt).cluster_version(), 6);
+  EXPECT_EQ(get_node_status(kFrankfurt).cluster_version(), kNextVersion);
 
   depositor = {};
   EXPECT_GT(deposit_count, 0);
