@@ -33,6 +33,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The node's shards refuse writes for lack of disk space."
+      - alert: TidelineNodeRestarting
+        expr: increase(tideline_starts_total[30m]) >= 4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has restarted at least four times in half an hour. Its log has the cause."
       - alert: TidelinePeerDisconnected
         expr: tideline_peer_is_connected == 0
         for: 1m

@@ -24,6 +24,7 @@ CASES = {
     'tideline_shard_has_leader{shard="3"}': (BRIEFLY_ZERO, ZERO, "ShardWithoutLeader"),
     'tideline_shard_stalled_seconds{shard="3"}': (BRIEFLY_TWO, GROWING, "ShardStalled"),
     "tideline_is_disk_space_low": (ZERO, ONE, "WritesRefusedForDiskSpace"),
+    "tideline_starts_total": ("40+0x29 41 42+0x30 1+0x118", GROWING, "NodeRestarting"),
     'tideline_peer_is_connected{peer="tokyo-1"}': (BRIEFLY_ZERO, ZERO, "PeerDisconnected"),
     'tideline_peer_send_errors_total{peer="tokyo-1"}': (GROWN_ONCE, GROWING, "PeerSendErrors"),
     'tideline_replication_lag_seconds{shard="3"}': (BRIEFLY_TWO, "1.5+0x180", "ReplicationLag"),

@@ -93,6 +93,7 @@ void add_node_metrics(const v1::NodeStatus& status, MetricList& list) {
   TIDELINE_COUNTERS(TIDELINE_ADD_COUNTER)
   TIDELINE_FRONTEND_COUNTERS(TIDELINE_ADD_COUNTER)
 #undef TIDELINE_ADD_COUNTER
+  list.add_value("starts_total", "Starts of the node on its present data directory", status.start_count());
   list.add_value("pending_sends", "Sends that await their final answer", status.pending_send_count());
   list.add_value("resident_memory_bytes", "Resident memory of the process", status.resident_memory_bytes());
   list.add_value("disk_used_bytes", "Size of the data directory", status.disk_used_bytes());
