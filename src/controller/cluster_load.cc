@@ -10,6 +10,9 @@ ClusterLoad::ClusterLoad(const Topology& topology, std::vector<NodeLoad> node_lo
   std::vector<std::vector<uint64_t>> log_rates(shards.size());
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (nodes[node].report == nullptr) continue;
+    for (const ShardId shard : nodes[node].report->dominated_shards) {
+      if (shard < shards.size()) shards[shard].has_dominant_partition = true;
+    }
     for (const ReplicaLoad& replica : nodes[node].report->replicas) {
       if (replica.shard >= shards.size()) continue;
       ShardLoad& shard = shards[replica.shard];
@@ -27,6 +30,7 @@ ClusterLoad::ClusterLoad(const Topology& topology, std::vector<NodeLoad> node_lo
     std::ranges::sort(rates);
     shards[shard].complete_copy_count = static_cast<int>(rates.size());
     shards[shard].log_rate = rates.empty() ? 0 : rates[(rates.size() - 1) / 2];
+    shards[shard].long_term_log_rate = shards[shard].log_rate;
   }
 }
 

@@ -28,6 +28,10 @@ struct ShardLoad {
   const ReplicaLoad* leader_load = nullptr;
   // The median of its copies, since a new one has only a short average.
   uint64_t log_rate = 0;
+  // See RateHistory. Without one, it equals `log_rate`.
+  uint64_t long_term_log_rate = 0;
+  // One partition has most of its writes.
+  bool has_dominant_partition = false;
   // That of its largest copy.
   uint64_t stored_bytes = 0;
   // The copies that have reported to be complete.

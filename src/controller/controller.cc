@@ -97,6 +97,7 @@ void Controller::record_report(NodeId node, LoadReport report, Time now) {
 ControllerStep Controller::plan_step(const Topology& topology, Time now) {
   ClusterLoad load = merge_reports(topology, now);
   move_tracker_.record_sample(topology, load, now);
+  rate_history_.record_sample(topology, load, now);
   ControllerStep step{topology};
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (!topology.shards[shard].is_moving() || load.shards[shard].leader == kNoNode) continue;
@@ -150,7 +151,9 @@ ClusterLoad Controller::merge_reports(const Topology& topology, Time now) const 
                    has_report && topology.nodes[node].is_active() ? &entry->second.report : nullptr,
                    exclusion != exclusion_ends_.end() && now < exclusion->second};
   }
-  return {topology, std::move(nodes)};
+  ClusterLoad load(topology, std::move(nodes));
+  rate_history_.apply_rates(load);
+  return load;
 }
 
 void Controller::finish_move(ShardId shard, const ClusterLoad& load, ControllerStep& step) const {

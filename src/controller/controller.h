@@ -11,6 +11,7 @@
 
 #include "controller/move_planner.h"
 #include "controller/move_tracker.h"
+#include "controller/rate_history.h"
 #include "controller/split_planner.h"
 
 namespace tideline {
@@ -62,6 +63,7 @@ class Controller {
   const AbsenceTracker& absences_;
   std::map<NodeId, ReceivedReport> reports_;
   MoveTracker move_tracker_;
+  RateHistory rate_history_;
   SplitPlanner split_planner_{options_};
   // Until when a node gets no new copy, after a move to it has stalled.
   std::map<NodeId, Time> exclusion_ends_;

@@ -56,9 +56,15 @@ struct LoadReport {
   // Indexed by SiteId. 0 where it has no link.
   std::vector<uint32_t> round_trips_ms;
   std::vector<ReplicaLoad> replicas;
+  // The shards of which one partition has most of the writes. Requires kVersion6.
+  std::vector<ShardId> dominated_shards;
 
-  TIDELINE_FIELDS(topology_version, worker_count, spare_disk_bytes, is_impaired, is_overloaded,
-                  round_trips_ms, replicas)
+  // A report is the end of its message.
+  void visit_fields(auto& visit) {
+    visit(topology_version, worker_count, spare_disk_bytes, is_impaired, is_overloaded, round_trips_ms,
+          replicas);
+    if (visit.has_trailing_field(!dominated_shards.empty())) visit(dominated_shards);
+  }
 };
 
 }  // namespace tideline

@@ -40,6 +40,8 @@ double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) c
   const NodeId source = topology_.shards[shard].replicas[replica_index];
   const Vector copy = measure_copy(shard, replica_index);
   double gain = 0;
+  double weighted_size = 0;
+  double weighted_difference = 0;
   for (int dimension = 0; dimension < kDimensionCount; ++dimension) {
     const double source_share = fair_shares_[source][dimension];
     const double target_share = fair_shares_[target][dimension];
@@ -48,8 +50,11 @@ double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) c
         loads_[source][dimension] / source_share - loads_[target][dimension] / target_share;
     const double min_difference = std::max(kMinDifferenceFactor * size, kMinRelativeDifference);
     gain += weights_[target][dimension] * size * (difference - min_difference);
+    weighted_size += weights_[target][dimension] * size;
+    weighted_difference += weights_[target][dimension] * size * difference;
   }
-  return gain;
+  // By the gain alone, leaders would move first, and even out the work before any follower has moved.
+  return gain > 0 ? weighted_difference / weighted_size : 0;
 }
 
 double SiteBalance::rate_target(ShardId shard, int replica_index, NodeId target) const {
@@ -65,7 +70,8 @@ double SiteBalance::rate_target(ShardId shard, int replica_index, NodeId target)
 SiteBalance::Vector SiteBalance::measure_copy(ShardId shard, int replica_index) const {
   const ShardLoad& load = load_.shards[shard];
   const bool is_leader = replica_index == 0;
-  return {is_leader ? 1.0 : 0.0, 1, static_cast<double>(load.log_rate) * (is_leader ? kLeaderWorkFactor : 1),
+  return {is_leader ? 1.0 : 0.0, 1,
+          static_cast<double>(load.long_term_log_rate) * (is_leader ? kLeaderWorkFactor : 1),
           static_cast<double>(load.stored_bytes)};
 }
 

@@ -22,7 +22,7 @@ class SiteBalance {
   void subtract_shard(ShardId shard) { scale_shard(shard, -1); }
 
   // Returns a positive value if the move of a copy of `shard` to `target`, at the same site, is worth its
-  // cost.
+  // cost. It is the mean difference between the two nodes, in the dimensions of the copy's load.
   double rate_move(ShardId shard, int replica_index, NodeId target) const;
   // Returns a value that is lowest for the node of a site that the copy unbalances least.
   double rate_target(ShardId shard, int replica_index, NodeId target) const;

@@ -78,7 +78,8 @@ std::string SplitPlanner::find_reason(const Topology& topology, const ClusterLoa
     const std::optional<ShardId> other_half = find_other_half(topology.splits, shard);
     return !other_half || value <= kMaxHalfRatio * load.shards[*other_half].*field;
   };
-  if (exceeds_limit(&ShardLoad::log_rate, options_.split_write_bytes_per_second, kRateSettlingPeriod))
+  if (!load.shards[shard].has_dominant_partition &&
+      exceeds_limit(&ShardLoad::log_rate, options_.split_write_bytes_per_second, kRateSettlingPeriod))
     return fmt::format("writes {} KiB/s", load.shards[shard].log_rate >> 10);
   if (exceeds_limit(&ShardLoad::stored_bytes, options_.split_bytes, kSizeSettlingPeriod))
     return fmt::format("stores {} MiB", load.shards[shard].stored_bytes >> 20);

@@ -1,1 +1,1 @@
-add_component_test(controller tideline_controller)
+add_component_test(controller tideline_controller tideline_sim tideline_protocol)

@@ -63,6 +63,31 @@ TEST(Balancing, GivesAddedNodesTheirShareOfAnIdleClusterAndThenRests) {
   EXPECT_THAT(cluster.changes, testing::IsEmpty());
 }
 
+TEST(Balancing, GivesAddedNodesTheirShareOfLeadersAndCopiesUnderLoad) {
+  ModelCluster cluster(64);
+  Random random(1);
+  for (ShardId shard = 0; shard < 64; ++shard)
+    cluster.log_rates[shard] = random.draw_integer(90, 110) * kMebibyte / 100;
+  add_node_to_each_site(cluster);
+  cluster.run_for(2min);
+  EXPECT_LE(measure_work_imbalance(cluster), 1.2);
+  EXPECT_LE(measure_imbalance(cluster, [](ShardId, int) { return 1; }), 1.25);
+  EXPECT_LE(measure_imbalance(cluster, [](ShardId, int index) { return index == 0 ? 1 : 0; }), 1.4);
+}
+
+TEST(Balancing, RestsWhileTheBusyShardsChangeEveryFewMinutes) {
+  ModelCluster cluster(64);
+  add_node_to_each_site(cluster);
+  Random random(1);
+  for (int period = 0; period < 40; ++period) {
+    if (period == 20) cluster.changes.clear();
+    for (ShardId shard = 0; shard < 64; ++shard)
+      cluster.log_rates[shard] = (random.draw_chance(10) ? 3 : 1) * kMebibyte;
+    cluster.run_for(3min);
+  }
+  EXPECT_LE(cluster.count_changes("(balance)"), 10);
+}
+
 TEST(Balancing, EvensUnevenWorkAndIgnoresItsNoise) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     Random random(seed);

@@ -37,6 +37,7 @@ class ModelCluster {
   std::set<NodeId> stalled_nodes;
   // Their incoming copies catch up, but never get a slot.
   std::set<NodeId> blocked_nodes;
+  std::vector<ShardId> dominated_shards;
   std::map<NodeId, uint64_t> disk_bytes;
   std::map<ShardId, NodeId> arbiters;
   std::map<ShardId, uint64_t> log_rates;

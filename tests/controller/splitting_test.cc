@@ -42,6 +42,22 @@ TEST(Splitting, StopsAtAShardThatOnePartitionDominates) {
   EXPECT_EQ(cluster.topology.shards.size(), kShardCount + 1);
 }
 
+TEST(Splitting, SkipsAShardWhoseCopiesReportADominantPartition) {
+  ModelCluster cluster(kShardCount);
+  cluster.log_rates[2] = 60 * kMebibyte;
+  cluster.dominated_shards = {2};
+  cluster.run_for(15min);
+  EXPECT_EQ(cluster.topology.shards.size(), kShardCount);
+
+  const LoadReport report{.dominated_shards = {2}};
+  LoadReport decoded;
+  ASSERT_TRUE(decode(encode(report), decoded));
+  EXPECT_EQ(decoded.dominated_shards, report.dominated_shards);
+  // Without the list, the encoding is that of cluster version 5.
+  EXPECT_EQ(encode(LoadReport()), encode(uint64_t{0}, uint32_t{1}, uint64_t{0}, false, false,
+                                         report.round_trips_ms, report.replicas));
+}
+
 TEST(Splitting, WaitsUntilTheFilesOfTheLastSplitAreRewritten) {
   ModelCluster cluster(kShardCount);
   cluster.stored_bytes[1] = cluster.stored_bytes[kShardCount] = 100 * kGibibyte;

@@ -85,6 +85,8 @@ void Applier::apply_epochs() {
         epoch,
         [&](const RowKey& key, const Value& value, const RowVersion& version) {
           store_.write_row(key, value, version);
+          dominance_.record_write(key.partition_hash,
+                                  key.partition.size() + key.item.size() + value.bytes.size());
         },
         [&] { has_digest_record = true; }));
     if (const Horizons& horizons = state_.get_retention().horizons; horizons.clock > previous_clock)

@@ -7,6 +7,7 @@
 #include "protocol/replication/applied_epoch_cache.h"
 #include "protocol/replication/context.h"
 #include "protocol/replication/epoch_log.h"
+#include "protocol/split/dominance_meter.h"
 
 namespace tideline {
 
@@ -45,6 +46,7 @@ class Applier {
   EpochIndex get_durable_index() const { return durable_index_; }
   EpochIndex get_started_digest_index() const { return started_digest_index_; }
   const LogState& get_state() const { return state_; }
+  bool has_dominant_partition() const { return dominance_.is_dominated(); }
   AppliedEpochCache& get_epoch_cache() { return epoch_cache_; }
   RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }
   size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
@@ -79,6 +81,7 @@ class Applier {
   Time next_fork_time_ = Time::min();
   std::optional<Time> store_stall_start_;
   AppliedEpochCache epoch_cache_;
+  DominanceMeter dominance_;
 };
 
 }  // namespace tideline

@@ -3,23 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/replica_load.h"
+
 namespace tideline {
 namespace {
-
-ReplicaLoad describe_replica(const ReplicaStatus& status) {
-  const PlacementStatus& placement = status.placement;
-  const bool is_catching_up = status.is_recovering || status.is_unverified || status.is_receiving_snapshot;
-  return {.shard = status.shard,
-          .term = status.term,
-          .is_leader = status.role == Role::kLeader,
-          .is_complete = !status.is_learner && !is_catching_up,
-          .applied_index = status.applied_index,
-          .is_membership_durable = placement.is_durable,
-          .placement_version = placement.version,
-          .copies = placement.copies,
-          .voters = placement.voters,
-          .sent_bytes = placement.snapshot_sent_bytes};
-}
 
 std::vector<uint32_t> list_round_trips(const Topology& topology, const std::vector<LinkState>& links) {
   std::vector<uint32_t> round_trips_ms(topology.sites.size());
@@ -51,6 +38,8 @@ LoadReport LoadReporter::make_report(const Topology& topology, const std::vector
       report.is_impaired = report.is_impaired || (load.is_complete && status.impairment != Impairment::kNone);
       report.is_overloaded = report.is_overloaded || status.is_lagging;
       if (!load.is_complete) continue;
+      if (status.has_dominant_partition && topology.cluster_version >= kVersion6)
+        report.dominated_shards.push_back(status.shard);
       RateMeter& meter = log_rates_[status.shard] = earlier_rates[status.shard];
       meter.record_sample(status.applied_bytes, now);
       load.log_rate = meter.get_rate();
