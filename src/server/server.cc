@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/descriptor_limit.h"
+#include "base/throw_on_error.h"
 #include "server/access/access_reload.h"
 #include "server/frontend/frontend.h"
 #include "server/logging.h"
@@ -50,6 +51,10 @@ class NodeServer final : public Server {
     return status.ok() ? monitor_.read_certificate_expiry() : status;
   }
 
+  absl::Status reload_addresses(const ClusterConfig& config) override {
+    return runtime_.reload_addresses(config);
+  }
+
   void delay_stop(absl::FunctionRef<bool(Duration)> wait_for_cancellation) override {
     delay_stop_while_needed(runtime_, wait_for_cancellation);
   }
@@ -72,6 +77,14 @@ class NodeServer final : public Server {
   Frontend frontend_;
   std::unique_ptr<MetricsEndpoint> metrics_endpoint_;
 };
+
+void reload_node_addresses(const std::filesystem::path& file, Server& server) {
+  try {
+    throw_on_error(server.reload_addresses(read_cluster_config(file)));
+  } catch (const std::runtime_error& error) {
+    log_event("the previous addresses of the nodes stay", {{"cause", error.what()}});
+  }
+}
 
 }  // namespace
 
@@ -111,14 +124,15 @@ absl::Status run_server(const ClusterConfig& config, ServerOptions options) {
     return server.status();
   }
 
-  const auto reload_access = [&] {
+  const auto reload_file = [&] {
+    reload_node_addresses(config.file, **server);
     reload_access_rules(config, [&](const AccessRules& rules) { return (*server)->reload_access(rules); });
   };
-  const int signal_number = wait_for_stop_signal(signals, reload_access);
+  const int signal_number = wait_for_stop_signal(signals, reload_file);
   // SIGINT skips the delay, or ends it.
   if (signal_number == SIGTERM)
     (*server)->delay_stop(
-        [&](Duration timeout) { return poll_stop_signal(signals, timeout, reload_access) == SIGINT; });
+        [&](Duration timeout) { return poll_stop_signal(signals, timeout, reload_file) == SIGINT; });
   log_event("stopping", {{"signal", sigabbrev_np(signal_number)}});
   server->reset();
   log_event("stopped");

@@ -36,6 +36,8 @@ class Server {
   // Reads the certificates again, and applies them and `rules`, also to open connections. If either is
   // invalid, nothing changes.
   virtual absl::Status reload_access(const AccessRules& rules) = 0;
+  // Takes the addresses of the other nodes from `config`, a later version of the cluster file.
+  virtual absl::Status reload_addresses(const ClusterConfig& config) = 0;
   // See delay_stop_while_needed.
   virtual void delay_stop(absl::FunctionRef<bool(Duration)> wait_for_cancellation) = 0;
 };

@@ -8,6 +8,7 @@
 #include "cluster/ports.h"
 #include "server/provisioning.h"
 #include "server/test_client.h"
+#include "server/topology/topology_cache.h"
 #include "storage/topology_file.h"
 #include "tideline/v1/topology.grpc.pb.h"
 
@@ -176,6 +177,30 @@ TEST_F(TopologyTest, NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone) {
       return link.node_name() == "new-1" && link.is_connected();
     });
   }));
+}
+
+TEST_F(TopologyTest, ReloadAppliesTheNewAddressesOfAPeer) {
+  cluster_.start_all_nodes();
+  cluster_.stop_node(0);
+  ClusterConfig& config = cluster_.get_config();
+  assign_free_ports(config, config.nodes[0]);
+  config.nodes[0].peer.advertised = config.nodes[0].peer.listen;
+  ClusterConfig other_config = config;
+  other_config.cluster_id = "other";
+  EXPECT_FALSE(cluster_.get_server(1).reload_addresses(other_config).ok());
+  for (const NodeId node : {1, 2}) throw_on_error(cluster_.get_server(node).reload_addresses(config));
+  cluster_.start_all_nodes();
+  EXPECT_EQ(describe_cluster(1).nodes(0).client_address(), config.nodes[0].client.advertised.to_string());
+}
+
+TEST(TopologyCacheDeathTest, FailedSaveEndsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const Topology first{.sites = {{"a"}}, .nodes = {{"a-1"}}, .shards = {{}}, .version = 1};
+  Topology next = first;
+  ++next.version;
+  // No file can be created below /dev/null.
+  TopologyCache cache("/dev/null", "cluster", first, {}, [](const auto& /*topology*/) {});
+  EXPECT_EXIT(std::ignore = cache.adopt_topology(next), testing::ExitedWithCode(EXIT_FAILURE), "");
 }
 
 TEST_F(TopologyTest, LargeRequestIsRefusedAndALongNameIsNotEchoed) {

@@ -7,7 +7,6 @@
 #include <fstream>
 #include <set>
 
-#include "config/stored_config.h"
 #include "rpc/api_version.h"
 #include "server/access/access_reload.h"
 
@@ -143,7 +142,7 @@ v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
     v1::ClusterDescription::Node& target = *description.add_nodes();
     target.set_name(node.name);
     target.set_site(topology->sites[node.site].name);
-    target.set_client_address(find_client_address(config, node));
+    target.set_client_address(runtime.get_client_address(node));
   }
   for (const SiteId site : sites) description.add_sites(topology->sites[site].name);
   for (const Topology::Shard& shard : topology->shards) {

@@ -256,10 +256,36 @@ void NodeRuntime::update_replica_shares(size_t replica_count) {
   }
 }
 
+absl::Status NodeRuntime::reload_addresses(const ClusterConfig& file) {
+  const std::shared_ptr<const Topology> topology = get_current_topology();
+  const std::string conflict = file.cluster_id == config_.cluster_id ? find_topology_conflict(file, *topology)
+                                                                     : "cluster_id is " + config_.cluster_id;
+  if (!conflict.empty())
+    return absl::FailedPreconditionError("the cluster file contradicts the cluster: " + conflict);
+  std::unique_lock lock(address_mutex_);
+  address_config_ = tideline::apply_topology(file, *topology);
+  lock.unlock();
+  update_peers();
+  return absl::OkStatus();
+}
+
+std::string NodeRuntime::get_client_address(const Topology::Node& node) const {
+  const std::lock_guard lock(address_mutex_);
+  return find_client_address(address_config_, node);
+}
+
+void NodeRuntime::update_peers() {
+  const std::lock_guard peers_lock(peers_mutex_);
+  const std::shared_ptr<const Topology> topology = get_current_topology();
+  std::unique_lock lock(address_mutex_);
+  std::vector<TransportNode> nodes = list_transport_nodes(address_config_, *topology, options_.node);
+  lock.unlock();
+  exchange_->set_topology(topology, std::move(nodes), topology_cache_.get_versions().active);
+}
+
 // The exchange must know a new node before a worker sends to it.
 void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology) {
-  exchange_->set_topology(topology, list_transport_nodes(config_, *topology, options_.node),
-                          topology_cache_.get_versions().active);
+  update_peers();
   tick_clock_.set_node_count(count_present_nodes(*topology));
   for (const auto& driver : workers_)
     driver->post_task([topology](Worker& worker) { worker.set_topology(*topology); });

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "config/cluster_config.h"
@@ -72,6 +73,10 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   absl::StatusOr<std::vector<WorkerStatus>> collect_worker_statuses(Duration timeout = kStatusTimeout);
   // See Transport::reload_certificates.
   absl::Status reload_certificates(const TlsFiles& files) { return exchange_->reload_certificates(files); }
+  // See Server::reload_addresses.
+  absl::Status reload_addresses(const ClusterConfig& file);
+  // Returns the address of the last reloaded cluster file, or else the stored one.
+  std::string get_client_address(const Topology::Node& node) const;
 
  private:
   // Returns false at the deadline.
@@ -96,6 +101,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   ProtocolOptions make_protocol_options(size_t replica_count) const;
   void update_replica_shares(size_t replica_count);
   void apply_topology(const std::shared_ptr<const Topology>& topology);
+  // Passes the current topology and the addresses of its nodes to the exchange.
+  void update_peers();
   void start_workers() override;
   // Counts this start in the node record.
   void save_start_count();
@@ -111,6 +118,11 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const ClusterConfig config_;
   const ServerOptions options_;
   const Topology topology_;
+  // Serializes update_peers, which may wait for the resolver.
+  std::mutex peers_mutex_;
+  // Guards `address_config_`, the last reloaded cluster file, with the ids of the topology.
+  mutable std::mutex address_mutex_;
+  ClusterConfig address_config_ = config_;
   const Time start_time_ = read_monotonic_clock();
   // Indexed by ShardId.
   const std::vector<uint16_t> shard_workers_;

@@ -7,7 +7,6 @@
 #include "admin/admin_credentials.h"
 #include "admin/admin_rpc.h"
 #include "admin/topology_client.h"
-#include "config/stored_config.h"
 #include "server/logging.h"
 #include "tideline/v1/topology.grpc.pb.h"
 
@@ -47,7 +46,7 @@ void TopologyAnnouncer::offer_topology(const Topology& topology, const Topology:
   const std::string& own_name = runtime_.get_node_config().name;
   std::shared_ptr<grpc::Channel> channel;
   try {
-    channel = create_admin_channel(find_client_address(config, peer),
+    channel = create_admin_channel(runtime_.get_client_address(peer),
                                    make_node_credentials(config.tls_directory, own_name));
   } catch (const std::runtime_error& error) {
     return log_event("cannot ask a peer for its topology", {{"peer", peer.name}, {"cause", error.what()}});

@@ -56,7 +56,12 @@ absl::Status TopologyCache::adopt_topology(const Topology& topology) {
   }
   const auto next = std::make_shared<const Topology>(topology);
   std::unique_lock save_lock(save_mutex_);
-  if (absl::Status status = save_state(next, topology.cluster_version); !status.ok()) return status;
+  if (const absl::Status status = save_state(next, topology.cluster_version); !status.ok()) {
+    // The node would otherwise look healthy, and miss all later nodes, moves and splits.
+    spdlog::critical("stopping, because the topology cannot be saved: {}", std::string(status.message()));
+    flush_logs();
+    std::_Exit(EXIT_FAILURE);
+  }
   save_lock.unlock();
   log_event("topology changed",
             {{"version", topology.version}, {"cluster_version", topology.cluster_version}});

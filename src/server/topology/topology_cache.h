@@ -35,7 +35,7 @@ class TopologyCache {
   ClusterVersions get_versions() const;
 
   // Saves the confirmed `topology` and passes it to the listener, unless this node has that version or a
-  // later one.
+  // later one. A failed write ends the process, like any other.
   absl::Status adopt_topology(const Topology& topology);
   // Like adopt_topology for the encoding from a peer, but does not block.
   void offer_topology(std::string_view bytes);
