@@ -11,6 +11,7 @@
 #include "archive/backup/backup.h"
 #include "archive/clock_text.h"
 #include "archive/feed/feed_server.h"
+#include "archive/maintenance/access_record.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
@@ -55,6 +56,7 @@ void run_backup(const BackupFlags& flags) {
   archive::Archive archive(flags.archive.resolve_location({.retry_timeout = flags.timeout}),
                            client.get_cluster_id(), *client.get_topology());
   const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
+  write_access_record(archive, target.config->access);
   fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_shard_count(),
              archive::format_clock(clock), flags.archive.url,
              static_cast<double>(archive.get_written_bytes()) / (1 << 20));
@@ -128,6 +130,7 @@ void run_archiver_process(const BackupFlags& flags) {
   archive::Archive archive(location, client.get_cluster_id(), *client.get_topology(),
                            spool.has_found_archive() ? IfMissing::kFail : IfMissing::kCreate);
   try_open_archive(archive, spool);
+  archive::AccessRecorder access_recorder(archive, target.config->access);
 
   std::optional<archive::FeedAccess> feed_access;
   std::optional<archive::FeedServer> feed_server;
@@ -150,6 +153,7 @@ void run_archiver_process(const BackupFlags& flags) {
     if (!status.ok()) return status;
     client.set_credentials(std::move(credentials));
     target.config->access = rules;
+    access_recorder.set_rules(rules);
     return status;
   };
   update_feed();

@@ -1,6 +1,7 @@
 // `tideline restore`.
 #include "archive/clock_text.h"
 #include "archive/format/base_checks.h"
+#include "archive/maintenance/access_record.h"
 #include "archive/restore/restore.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
@@ -54,6 +55,8 @@ void run_restore(const RestoreFlags& flags) {
                                        : select_default_clock(archive, catalog);
 
   if (config) {
+    // Without TLS, callers have no certificates. A local cluster gets a new authority.
+    if (!config->tls_directory.empty()) archive::check_restored_access(archive, config->access);
     restore_nodes(archive, catalog, clock, *config, find_nodes(*config, flags.node_names));
     fmt::print("restored {} as of {}\n", fmt::join(flags.node_names, ", "), archive::format_clock(clock));
     return;

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import subprocess
 import threading
 import tomllib
 import urllib.request
@@ -11,7 +12,7 @@ from contextlib import ExitStack
 
 import grpc
 import pytest
-from archive_support import wait_until
+from archive_support import PROGRAM, wait_until
 from grpc import StatusCode
 from secure_cluster import (
     CALL_TIMEOUT,
@@ -212,3 +213,37 @@ def test_import_reports_a_row_outside_the_grant_before_the_first_write(cluster, 
     assert "loaded" not in cluster.run_command("export", "--timeout=120")
     rows.write_text(valid_text)
     assert "imported 3 rows" in cluster.run_command("import", rows, "--identity=loader")
+
+
+@pytest.mark.parametrize("writer", ["archiver", "backup"])
+def test_restore_keeps_the_grants_and_revocations(cluster, tmp_path, writer):
+    cluster.create_certificates(f"leaked-{writer}")
+    cluster.reload_rules(GRANTS, [f"client-leaked-{writer}"])
+    serial = cluster.read_serial_number(f"client-leaked-{writer}").lstrip("0")
+    url = cluster.directory.parent / "archive" if writer == "archiver" else tmp_path / "backup"
+    if writer == "backup":
+        cluster.run_command("backup", "--to", url, "--timeout=2m")
+    config_file = tmp_path / "new.toml"
+    config_text = cluster.config_text
+    grant = '[[clients]]\nname = "admin"\n'
+
+    def run_restore(text):
+        config_file.write_text(text)
+        command = [PROGRAM, "restore", "--from", url, "--config", config_file, "--node", "virginia-1"]
+        command += ["--data-dir", tmp_path / "data"]
+        return subprocess.run(command, capture_output=True, text=True).stderr
+
+    wait_until(lambda: f'add "{serial}" to revoked_serials' in run_restore(config_text + grant))
+    revocation = f'revoked_serials = ["{serial}"]\n'
+    assert 'had grants for "admin", "client"' in run_restore(revocation + config_text)
+    # This is the next step of a restore.
+    assert "set cluster_id" in run_restore(revocation + config_text + grant)
+
+
+@pytest.mark.xfail(strict=True, reason="only servers apply revoked_serials, so callers trust a revoked node")
+def test_command_refuses_a_revoked_node(cluster):
+    cluster.reload_rules(GRANTS)
+    revocation = f'revoked_serials = ["{cluster.read_serial_number("node-tokyo-1")}"]'
+    cluster.config_file.write_text(f"{revocation}\n{cluster.config_text}")
+    process = subprocess.run([PROGRAM, "status", "--dir", cluster.directory], capture_output=True, text=True)
+    assert "revoked" in process.stdout
