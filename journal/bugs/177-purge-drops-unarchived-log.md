@@ -10,4 +10,4 @@
 
 **Test.** `ArchiverPurgeTest.*`, and `test_an_erasure_waits_for_the_archiver_and_then_leaves_the_archive` in `tests/archive/test_archiver_faults.py`.
 
-**Cost.** An erasure takes up to an hour longer while all archivers of a shard are absent, and once after they are switched off for good. Meanwhile the node allocates new segments instead of reusing old ones. Earlier releases ignore the file, and refuse the method, which the archiver ignores.
+**Cost.** An erasure takes up to an hour longer while all archivers of a shard are absent, and once after they are switched off for good. Meanwhile the node allocates new segments instead of reusing old ones. Earlier releases ignore the file, and refuse the method, which the archiver ignores. Archivers and nodes of both releases were run against each other, forwards and back, without a gap.

@@ -10,4 +10,4 @@
 
 **Test.** `PruneTest.TheAgeOfAClockInTheFutureIsThatOfItsObject`.
 
-**Cost.** While the stamps are ahead, the age is that of the last upload, so it does not show archivers that run but lag.
+**Cost.** While the stamps are ahead, the age is that of the last upload, so it does not show archivers that run but lag. A cluster without any write logs nothing meanwhile, so its alert fires although nothing is missing (seen after 5 s with `--max-age 5s`), and its prunes pause.

@@ -25,7 +25,8 @@ constexpr size_t kMaxKeyCount = 4096;
 constexpr size_t kMaxLoggedRequestBytes = 1024;
 constexpr std::string_view kPackagePrefix = "/tideline.v1.";
 // Programs poll the methods that start with these verbs, which change neither data nor settings.
-constexpr std::array<std::string_view, 5> kPollingVerbs = {"Get", "Read", "Poll", "Open", "Announce"};
+constexpr std::array<std::string_view, 6> kPollingVerbs = {"Get",  "Read",     "Poll",
+                                                           "Open", "Announce", "Report"};
 
 // It omits the fields of type bytes, which may have the names of customers' partitions.
 std::string format_request(const Message& request) {
