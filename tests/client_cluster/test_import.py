@@ -221,7 +221,9 @@ def test_history_that_would_expire_is_reported_before_the_first_write(tmp_path):
         cluster.run_command("retention", "set", "--history", "history/=1s", "--confirm")
         wait_until(lambda: "virginia/ann" not in cluster.run_command("export", "--timeout=120"))
         cluster.run_command("retention", "set", "--history", "history/=forever", "--confirm")
-        arguments = ("import", str(path), "--history=history/", "--add-prefix=virginia/2/")
-        output = cluster.run_command(*arguments, "--progress", str(tmp_path / "second"), expected_status=2)
+        # Each shard has its own horizon, so the history stays in the partition where it has expired.
+        path.write_text(path.read_text().replace("tokyo/ann", "tokyo/bob"))
+        arguments = ("import", str(path), "--history=history/", "--progress", str(tmp_path / "second"))
+        output = cluster.run_command(*arguments, expected_status=2)
         assert "line 3: " in output and "an earlier retention has expired" in output
-        assert read_balances(cluster, "virginia/2/") == {}
+        assert read_balances(cluster, "tokyo/bob") == {}
