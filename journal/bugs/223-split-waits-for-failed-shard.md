@@ -8,7 +8,8 @@
 which also applies to moves. The controller's own splits also wait while a node with copies has no link.
 
 **Still open.** A shard that fails between that check and the end of the pause, a few round trips later, still prolongs the pause until it returns. Closing that window needs a parent that can lift its fence, and so a routing that follows the logs instead of the topology.
+`Split.ExpectedFailureIfAnotherShardFailsDuringThePause` shows it.
 
-**Tests.** `SplitCommandTest.DoesNotStartWhileAnotherShardIsDown`, `Splitting.WaitsForAbsentNodesAndForDiskSpace`.
+**Tests.** `SplitCommandTest.DoesNotStartWhileAnotherShardIsDown`, `Splitting.WaitsForAbsentNodesAndForDiskSpace`, `DataVolumesTest.VolumeOfNewReplicasLimitsTheSpareBytes`.
 
 **Cost.** No shard can be split while any shard is down. The command must reach the leader of shard 0.

@@ -273,6 +273,8 @@ ReplicaStatus Replica::get_status() const {
                        .digest = digest_.digest,
                        .is_computing_digest = state_.applier.get_started_digest_index() > digest_.index,
                        .applied_bytes = state_.applier.get_state().get_applied_bytes(),
+                       .applied_row_count = state_.applier.get_row_count(),
+                       .has_dominant_partition = state_.applier.has_dominant_partition(),
                        .is_learner = is_learner()};
   if (leader_ != nullptr) leader_->describe_state(status);
   return status;

@@ -136,6 +136,8 @@ struct ReplicaStatus {
   bool is_computing_digest = false;
   // The size of the records that this process has applied.
   uint64_t applied_bytes = 0;
+  // The rows that those records have written.
+  uint64_t applied_row_count = 0;
   // See DominanceMeter.
   bool has_dominant_partition = false;
   // It is incoming or outgoing, so the shard has three copies without it.

@@ -69,7 +69,7 @@ TEST_P(OperatorSimulation, EveryChangeEndsAndEveryLostCopyIsReplaced) {
 // TIDELINE_OPERATOR_SEED_COUNT raises the number of seeds.
 int get_seed_count() {
   const char* count = std::getenv("TIDELINE_OPERATOR_SEED_COUNT");
-  return count == nullptr ? 6 : std::stoi(count);
+  return count == nullptr ? 10 : std::stoi(count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OperatorSimulation, testing::Range(0, get_seed_count()));

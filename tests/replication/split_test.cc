@@ -49,6 +49,18 @@ class Split : public FreshSnapshots {
   std::string read_balances() { return read_values({virginia_wallet_, tokyo_wallet_}); }
 };
 
+// Known issue 223. The child should start, since all of its copies run.
+TEST_F(Split, ExpectedFailureIfAnotherShardFailsDuringThePause) {
+  for (const Key& account : create_accounts())
+    submit_transaction(kVirginia, make_transfer(account, tokyo_wallet_, 1));
+  run_for(50ms);
+  request_split(kVirginia);
+  get_node(kTokyo).crash_process();
+  get_node(kSingapore).crash_process();
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(kChild), kNoNode);
+}
+
 TEST_F(Split, APartitionTakesItsRowsAndRequestIdsToAnotherRegion) {
   ASSERT_EQ(execute_request(kVirginia, make_payment(), "payment"), "committed");
   request_split(virginia_wallet_);

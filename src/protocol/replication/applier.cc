@@ -85,6 +85,7 @@ void Applier::apply_epochs() {
         epoch,
         [&](const RowKey& key, const Value& value, const RowVersion& version) {
           store_.write_row(key, value, version);
+          ++row_count_;
           dominance_.record_write(key.partition_hash,
                                   key.partition.size() + key.item.size() + value.bytes.size());
         },

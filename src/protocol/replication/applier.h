@@ -46,6 +46,7 @@ class Applier {
   EpochIndex get_durable_index() const { return durable_index_; }
   EpochIndex get_started_digest_index() const { return started_digest_index_; }
   const LogState& get_state() const { return state_; }
+  uint64_t get_row_count() const { return row_count_; }
   bool has_dominant_partition() const { return dominance_.is_dominated(); }
   AppliedEpochCache& get_epoch_cache() { return epoch_cache_; }
   RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }
@@ -81,6 +82,7 @@ class Applier {
   Time next_fork_time_ = Time::min();
   std::optional<Time> store_stall_start_;
   AppliedEpochCache epoch_cache_;
+  uint64_t row_count_ = 0;
   DominanceMeter dominance_;
 };
 

@@ -15,7 +15,7 @@ constexpr Duration kIdleInterval = std::chrono::seconds(1);
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
 // A new controller first waits for the reports of all nodes.
 constexpr Duration kStartDelay = 5 * kIdleInterval / 2;
-// The controller's node reads the stored topology this often.
+// The controller's node reads the stored topology this often while shard 0 has writes.
 constexpr Duration kReadInterval = std::chrono::seconds(1);
 // These two also bound how long the destructor waits.
 constexpr Duration kSampleTimeout = std::chrono::seconds(1);
@@ -96,10 +96,22 @@ void ControllerThread::run_iteration(const Topology& topology) {
   if (const std::optional<ControllerStep> step =
           run_controller(topology, controller_node, links, std::move(report))) {
     store_step(topology, *step);
-  } else if (const Time now = read_monotonic_clock(); controller_node == node_ && now >= next_read_time_) {
-    next_read_time_ = now + kReadInterval;
-    log_failure(changer_.read_stored_topology(now + kChangeTimeout));
+  } else if (controller_node == node_) {
+    read_topology_if_due((*workers)[runtime_.get_worker_index(0)]);
   }
+}
+
+void ControllerThread::read_topology_if_due(const WorkerStatus& worker) {
+  const auto replica = std::ranges::find(worker.replicas, ShardId(0), &ReplicaStatus::shard);
+  if (replica == worker.replicas.end()) return;
+  // A read logs an epoch, for which an idle shard may have no disk space.
+  const std::pair position(replica->term, replica->applied_row_count);
+  const Time now = read_monotonic_clock();
+  if (position == read_position_ || now < next_read_time_) return;
+  next_read_time_ = now + kReadInterval;
+  const absl::Status status = changer_.read_stored_topology(now + kChangeTimeout);
+  log_failure(status);
+  if (status.ok()) read_position_ = position;
 }
 
 std::optional<ControllerStep> ControllerThread::run_controller(const Topology& topology,

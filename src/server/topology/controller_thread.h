@@ -29,6 +29,8 @@ class ControllerThread {
   // Records the reports for this node, and relays the others.
   void receive_reports(Time now);
   void store_step(const Topology& topology, const ControllerStep& step);
+  // Adopts a change whose caller got no answer. `worker` has the replica of shard 0.
+  void read_topology_if_due(const WorkerStatus& worker);
   // Logs a failed change or read of the topology, unless the last one had the same cause.
   void log_failure(const absl::Status& status);
 
@@ -39,6 +41,8 @@ class ControllerThread {
   // The links at the last iteration.
   std::vector<LinkState> previous_links_;
   Time next_read_time_ = Time::min();
+  // The term of shard 0 and its ReplicaStatus::applied_row_count, before the last successful read.
+  std::pair<Term, uint64_t> read_position_;
   absl::Status last_status_;
 
   // Guards the members up to the next blank line.
