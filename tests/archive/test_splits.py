@@ -110,4 +110,6 @@ def test_the_archiver_needs_no_certificate_of_a_removed_node_and_keeps_its_own_t
             split_shard(cluster, "3")
             wait_until(lambda: archiver.poll() is not None or (url / "base/0005").exists())
             assert archiver.poll() is None
+            # The feed starts at the time of the call, so it needs an archived log of the other shards too.
+            cluster.run_command("backup", "--to", url)
             cluster.run_command("feed", "--from=now", "--until=now", "--timeout=120")
