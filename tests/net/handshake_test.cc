@@ -58,6 +58,22 @@ TEST_P(HandshakeModeTest, FramesFromBeforeHandshakeArriveDespiteLoss) {
   for (const NodeId node : {0, 1}) expect_all_delivered(node, Lane::kControl);
 }
 
+TEST_P(HandshakeModeTest, RestartedNodeConnectsOverARoundTripAboveThePeerTimeout) {
+  connect_nodes();
+  for (const Duration delay : {1600ms, 4000ms, 9000ms}) {
+    set_conditions({.delay = delay});
+    for (const NodeId restarted_node : {0, 1}) {
+      start_node(restarted_node);
+      run_for(10 * delay);
+      for (const NodeId node : {0, 1}) send_frame(node, Lane::kControl, 16);
+      run_for(2 * delay);
+      for (const NodeId node : {0, 1})
+        EXPECT_TRUE(is_last_frame_delivered(node, Lane::kControl)) << delay.count();
+      EXPECT_TRUE(get_statistics(restarted_node).is_connected) << delay.count();
+    }
+  }
+}
+
 // The responder starts a second handshake after 1 s, while the initiator's session already holds a frame.
 TEST_P(HandshakeModeTest, FramesArriveAfterFinishIsLostForTwoSeconds) {
   const std::unique_ptr<Protection> checksum = make_checksum_protection();

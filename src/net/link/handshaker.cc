@@ -117,7 +117,7 @@ void Handshaker::start_attempt(Time now) {
   absl::StatusOr<std::string> flight = key_exchange->exchange_flight({});
   TIDELINE_CHECK(flight.ok());
   initiated_ = {std::move(key_exchange),
-                make_message(HandshakeStep::kHello, generate_nonce(), get_responder_nonce(), *flight)};
+                make_message(HandshakeStep::kHello, generate_nonce(), get_responder_nonce(), *flight), now};
   unconfirmed_finish_.reset();
   prepare_hello(/*challenge=*/0, now);
 }
@@ -179,6 +179,7 @@ void Handshaker::receive_hello(const HandshakeMessage& hello, Time now) {
   const uint64_t responder_nonce = answered_.empty() ? generate_nonce() : get_responder_nonce();
   answered_.push_back({std::move(key_exchange),
                        make_message(HandshakeStep::kReply, hello.initiator_nonce, responder_nonce, *flight),
+                       now,
                        /*is_reply_due=*/true});
   if (answered_.size() > kMaxAnsweredCount) answered_.pop_front();
   initiated_.reset();
@@ -189,7 +190,7 @@ std::optional<SessionKeys> Handshaker::receive_reply(const HandshakeMessage& rep
   if (!initiated_ || initiated_->message.initiator_nonce != reply.initiator_nonce) return std::nullopt;
   const Attempt attempt = *std::exchange(initiated_, std::nullopt);
   std::string flight;
-  std::optional<SessionKeys> keys = complete_exchange(*attempt.key_exchange, reply, flight, now);
+  std::optional<SessionKeys> keys = complete_exchange(attempt, reply, flight, now);
   if (keys) {
     unconfirmed_finish_ =
         make_message(HandshakeStep::kFinish, reply.initiator_nonce, reply.responder_nonce, flight);
@@ -204,12 +205,13 @@ std::optional<SessionKeys> Handshaker::receive_finish(const HandshakeMessage& fi
   const Attempt attempt = std::move(*entry);
   answered_.erase(entry);
   std::string unused_flight;
-  return complete_exchange(*attempt.key_exchange, finish, unused_flight, now);
+  return complete_exchange(attempt, finish, unused_flight, now);
 }
 
-std::optional<SessionKeys> Handshaker::complete_exchange(KeyExchange& key_exchange,
+std::optional<SessionKeys> Handshaker::complete_exchange(const Attempt& attempt,
                                                          const HandshakeMessage& message, std::string& output,
                                                          Time now) {
+  KeyExchange& key_exchange = *attempt.key_exchange;
   next_attempt_time_ = now + kAttemptDelay;
   // The context binds the keys to the fields of the handshake that TLS does not cover. If either node's
   // versions were altered in transit to force a downgrade, the two nodes derive different keys.
@@ -238,7 +240,8 @@ std::optional<SessionKeys> Handshaker::complete_exchange(KeyExchange& key_exchan
                      *std::move(receiving),
                      key_exchange.get_expiry_time(now),
                      std::min(message.versions.newest, options_.versions.newest),
-                     key_exchange.get_peer_chain()};
+                     key_exchange.get_peer_chain(),
+                     now - attempt.start_time};
 }
 
 void Handshaker::discard_exchanges() {

@@ -56,6 +56,7 @@ class Handshaker {
     std::unique_ptr<KeyExchange> key_exchange;
     // The hello or the reply that this node sent.
     HandshakeMessage message;
+    Time start_time;
     // The next write_datagrams sends the reply.
     bool is_reply_due = false;
   };
@@ -74,7 +75,7 @@ class Handshaker {
   std::optional<SessionKeys> receive_reply(const HandshakeMessage& reply, Time now);
   std::optional<SessionKeys> receive_finish(const HandshakeMessage& finish, Time now);
   // Passes the last flight that this node receives, and stores its own last flight in `output`.
-  std::optional<SessionKeys> complete_exchange(KeyExchange& key_exchange, const HandshakeMessage& message,
+  std::optional<SessionKeys> complete_exchange(const Attempt& attempt, const HandshakeMessage& message,
                                                std::string& output, Time now);
   void refuse_message(const HandshakeMessage& message, const absl::Status& cause, Time now);
   HandshakeMessage make_message(HandshakeStep step, uint64_t initiator_nonce, uint64_t responder_nonce,

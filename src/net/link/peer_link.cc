@@ -10,6 +10,8 @@ namespace tideline::net {
 namespace {
 
 constexpr Duration kExpiryWarningDuration = std::chrono::days(30);
+// A handshake also lasts long if the peer was down, which says nothing about the round trip.
+constexpr Duration kMaxHandshakeRoundTrip = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void PeerLink::receive_datagram(std::string_view datagram, Time now, std::vector
   next_write_time_ = now;
   const auto header = load_value<DatagramHeader>(datagram);
   if (header.type == DatagramType::kHandshake) {
-    if (auto keys = handshaker_.receive_datagram(datagram, now)) start_session(*std::move(keys));
+    if (auto keys = handshaker_.receive_datagram(datagram, now)) start_session(*std::move(keys), now);
   } else if (session_ && header.session_id == session_->get_id()) {
     const double previous_limit = statistics_.send_rate_limit;
     const uint64_t previous_bytes = statistics_.received_bytes;
@@ -66,8 +68,9 @@ void PeerLink::record_send_error(const SocketAddress& address, int error, Time n
                std::generic_category().message(error));
 }
 
-void PeerLink::start_session(SessionKeys keys) {
+void PeerLink::start_session(SessionKeys keys, Time now) {
   if (was_ever_connected_) options_.on_new_session(peer_);
+  confirmation_deadline_ = now + 2 * std::min(keys.handshake_duration, kMaxHandshakeRoundTrip);
   session_expiry_time_ = keys.expiry_time;
   session_peer_chain_ = std::move(keys.peer_chain);
   statistics_.negotiated_version = keys.version;
@@ -84,7 +87,7 @@ void PeerLink::end_unusable_session(Time now) {
   } else if (now >= session_expiry_time_) {
     spdlog::warn("the certificate of peer {} has expired, which ends its session",
                  options_.nodes[peer_].name);
-  } else if (session_->is_confirmed() || !session_->is_unresponsive()) {
+  } else if (session_->is_confirmed() || !session_->is_unresponsive() || now < confirmation_deadline_) {
     return;
   }
   end_session();

@@ -35,7 +35,7 @@ class PeerLink {
     OutgoingFrame frame;
   };
 
-  void start_session(SessionKeys keys);
+  void start_session(SessionKeys keys, Time now);
   void end_unusable_session(Time now);
   void end_session();
   Time write_session_datagrams(Time now, DatagramSink& sink);
@@ -50,6 +50,8 @@ class PeerLink {
   // When the certificate chain that the peer showed for session_ expires.
   Time session_expiry_time_ = Time::max();
   std::string session_peer_chain_;
+  // The first report of session_ may take this long, even if the round trip exceeds the peer timeout.
+  Time confirmation_deadline_;
   std::deque<WaitingFrame> waiting_frames_;
   std::array<size_t, kLaneCount> waiting_bytes_{};
   // The peer sent a datagram of another session while it was unresponsive in this one.

@@ -21,6 +21,8 @@ struct SessionKeys {
   ClusterVersion version = 0;
   // See KeyExchange::get_peer_chain.
   std::string peer_chain;
+  // From this node's first message of the handshake to the peer's answer, which is at least a round trip.
+  Duration handshake_duration{0};
 };
 
 class Session {
