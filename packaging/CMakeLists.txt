@@ -1,8 +1,8 @@
 # Installation and the Debian package. The client library installs itself from src/client.
 set(documentation_directory share/doc/tideline)
 install(TARGETS tideline RUNTIME DESTINATION bin)
-install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documentation_directory})
-install(DIRECTORY ../docs DESTINATION ${documentation_directory})
+install(CODE "set(DOCUMENTATION_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}/${documentation_directory}\")")
+install(SCRIPT install_manual.cmake)
 install(DIRECTORY ../proto/tideline DESTINATION share/tideline/proto)
 install(FILES tideline@.service tideline-archiver@.service DESTINATION lib/systemd/system)
 install(FILES 60-tideline.conf DESTINATION lib/sysctl.d)

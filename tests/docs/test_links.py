@@ -1,6 +1,7 @@
 """Checks the relative links of the README, the changelog, the manual and the modules' READMEs."""
 
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -40,6 +41,13 @@ def find_broken_links(page):
 @pytest.mark.parametrize("page", ALL_PAGES, ids=lambda page: str(page.relative_to(SOURCE_DIRECTORY)))
 def test_links_resolve(page):
     assert find_broken_links(page) == []
+
+
+def test_links_of_the_installed_manual_resolve(tmp_path):
+    script = SOURCE_DIRECTORY / "packaging/install_manual.cmake"
+    subprocess.run(["cmake", f"-DDOCUMENTATION_DIRECTORY={tmp_path}", "-P", script], check=True)
+    for page in [SOURCE_DIRECTORY / "README.md", SOURCE_DIRECTORY / "CHANGELOG.md", *MANUAL_PAGES]:
+        assert find_broken_links(tmp_path / page.relative_to(SOURCE_DIRECTORY)) == [], page
 
 
 def test_missing_files_and_anchors_are_reported(tmp_path):
