@@ -119,7 +119,9 @@ void SimulatedCluster::publish_topology(Topology topology) {
   stamps_.record_topology(topology);
   const bool is_first_change = !std::exchange(context_.published_topology, topology);
   for (size_t node = previous_node_count; node < topology.nodes.size(); ++node) {
-    nodes_[node].replace_disk({});
+    // `join` creates its log as `init` does, without the mark of a loss.
+    nodes_[node].replace_disk({IncarnationList::make_initial_list()});
+    nodes_[node].join_cluster(topology);
     nodes_[node].start_process();
   }
   if (is_first_change) spread_topology();

@@ -7,9 +7,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The workload's messages have tens of bytes, so these limits are those of a few transactions.
+// The workload's messages have tens of bytes, so these limits are those of a few transactions. As on a real
+// node, each replica has a guaranteed share, without which it cannot even keep up with idle epochs.
 NodeMemoryLimits draw_memory_limits(Random& random) {
-  return {.guaranteed_replica_bytes = random.draw_element<size_t>({0, 256, 2048}),
+  return {.guaranteed_replica_bytes = random.draw_element<size_t>({256, 256, 2048}),
           .leader_bytes = random.draw_element<size_t>({8192, 65536}),
           .follower_bytes = random.draw_element<size_t>({128, 2048}),
           .epoch_packet_bytes = random.draw_element<size_t>({2048, 16384}),
