@@ -5,11 +5,18 @@
 namespace tideline {
 namespace {
 
+constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+
 // All replicas of a worker share these, so they stay cached.
-thread_local ByteBuffer expanded_body;
+thread_local std::vector<char> expanded_body;
 thread_local ByteBuffer unpacked_records;
 
-char* get_expansion_memory(size_t size) { return expanded_body.reserve_tail(size + kInputPaddingBytes); }
+// No result depends on the padding, but a truncated record branches on it before it fails. So each allocation
+// is initialized once, instead of the padding of every epoch.
+char* get_expansion_memory(size_t size) {
+  if (expanded_body.size() < size + kInputPaddingBytes) expanded_body.assign(size + kInputPaddingBytes, '\0');
+  return expanded_body.data();
+}
 
 }  // namespace
 
@@ -22,7 +29,7 @@ std::optional<std::string_view> EpochDecoder::decode_epoch(std::string_view payl
 
 std::optional<std::string_view> EpochDecoder::decode_body(std::string_view bytes, uint32_t expanded_size,
                                                           uint8_t packing_number) {
-  expanded_body.clear();
+  if (expanded_body.size() > kMaxRetainedBytes) expanded_body = std::vector<char>();
   std::optional<std::string_view> body = bytes;
   if (expanded_size != 0) body = decompress_lz4_block(*body, expanded_size, get_expansion_memory);
   if (!body.has_value() || packing_number == 0) return body;
