@@ -69,12 +69,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The replica of shard {{ $labels.shard }} has not finished its rebuild."
+      # The counter of damage that a start has found need not have an earlier sample.
       - alert: TidelineStoreDamaged
-        expr: increase(tideline_store_rebuilds_total[1h]) > 0
+        expr: increase(tideline_store_rebuilds_total[1h]) > 0 or (tideline_store_rebuilds_total > 0 unless tideline_store_rebuilds_total offset 1h)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The node has discarded a damaged store. Check its disk."
+      - alert: TidelineLogDamaged
+        expr: increase(tideline_log_repairs_total[1h]) > 0 or (tideline_log_repairs_total > 0 unless tideline_log_repairs_total offset 1h)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has found its log damaged. Check its disk."
       - alert: TidelineRepeatedElections
         expr: increase(tideline_elections_total[10m]) > 0
         for: 20m

@@ -78,8 +78,7 @@ struct LogRead {
   EpochIndex first_index = 0;
   // Consecutive epochs from first_index. Empty if the log no longer has that epoch. If damage has cost the
   // end of the log, those that a checkpoint covers may be replaced ones, so the reader must check their
-  // terms. A replica that has lost its store or older epochs reads the epochs that it had, until it appends
-  // one.
+  // terms.
   std::vector<Epoch> epochs;
 };
 
@@ -107,6 +106,11 @@ class Log {
 
   // Starts to read synced epochs: at least one, and then up to `max_bytes`.
   virtual void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) = 0;
+  // The same, but prefers the epochs that the replica had before it lost its store or older epochs. They stay
+  // readable during its rebuild.
+  virtual void start_tail_read(ShardId shard, EpochIndex first_index, size_t max_bytes) {
+    start_read(shard, first_index, max_bytes);
+  }
   virtual std::vector<LogRead> take_completed_reads() = 0;
   // Reports the first epoch that some copy of `shard` lacks. Until the next call, the log tries to keep the
   // epochs from `first_index` on readable, however old they get. Not durable, and cheap.

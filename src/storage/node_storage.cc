@@ -161,6 +161,8 @@ class DiskNodeStorage final : public NodeStorage {
     add("log_retained_bytes", "Size of the log on disk.", log.retained_bytes);
     add("log_catch_up_bytes", "Size of the older epochs that are kept on disk for copies that lack them.",
         log.catch_up_bytes);
+    add("log_repairs_total", "1 if the start has found a damaged or missing log segment.",
+        log_->was_damaged());
     add("log_memory_bytes", "Memory of the log's index and unsynced batches.", log.memory_bytes);
     add("store_checkpoints_total", "Completed checkpoints.", store.checkpoint_count);
     add("store_compactions_total", "Completed compactions.", store.compaction_count);
@@ -176,7 +178,7 @@ class DiskNodeStorage final : public NodeStorage {
     add("store_scans_total", "Completed scans.", store.scan_count);
     add("store_snapshot_sent_bytes_total", "Snapshot bytes served.", store.snapshot_sent_bytes);
     add("store_snapshots_installed_total", "Installed snapshots.", store.snapshot_install_count);
-    add("store_rebuilds_total", "Damaged stores that were discarded without a restart.",
+    add("store_rebuilds_total", "Damaged stores that were discarded, also at the start.",
         replicas_.get_rebuild_count());
     add("store_table_bytes", "Size of the tables on disk.", store.table_bytes);
     add("store_write_buffer_bytes", "Memory of the write buffers.", scheduler_.get_memory_bytes());
@@ -289,7 +291,7 @@ class DiskNodeStorage final : public NodeStorage {
              .snapshot_index = version->snapshot_index};
     }
     open_log(std::move(shard_logs), damage);
-    for (const ShardId shard : damage.shards) replicas_.discard_store(shard, "it is damaged");
+    for (const ShardId shard : damage.shards) replicas_.discard_damaged_store(shard);
     directory_.clear_reported_damage();
     discard_stores_without_space();
   }

@@ -79,9 +79,8 @@ void ReplicaManager::rebuild_store(ShardId shard, const StorageError& damage, Re
     if (!vote_state) return parts_.context.stop_signal.report_error(damage);
     write_records({{.kind = LogRecordKind::kDiscardEpochs, .shard = shard},
                    {.kind = LogRecordKind::kVoteState, .shard = shard, .vote_state = *vote_state}});
-    discard_store(shard, "it is damaged");
+    discard_damaged_store(shard);
     parts_.directory.clear_reported_damage();
-    ++rebuild_count_;
     on_ready(describe_replica(shard, {*vote_state}));
   });
 }
@@ -130,6 +129,11 @@ void ReplicaManager::discard_store(ShardId shard, std::string_view reason) {
   parts_.directory.discard_store(shard);
   parts_.log->set_checkpoint(shard, 0, 0);
   open_store(shard);
+}
+
+void ReplicaManager::discard_damaged_store(ShardId shard) {
+  discard_store(shard, "it is damaged");
+  ++rebuild_count_;
 }
 
 void ReplicaManager::open_store(ShardId shard) {

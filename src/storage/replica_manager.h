@@ -31,10 +31,12 @@ class ReplicaManager {
   explicit ReplicaManager(Parts parts);
   void stop_threads();
 
-  // These three are for the start, and throw StorageError. The first returns false if the store is damaged.
+  // These four are for the start, and throw StorageError. The first returns false if the store is damaged.
   bool try_open_store(ShardId shard);
   // The log must have recorded the loss, and have none of the replica's epochs.
   void discard_store(ShardId shard, std::string_view reason);
+  // The same, and counts the damage.
+  void discard_damaged_store(ShardId shard);
   // Watches the files of the node, and resumes the interrupted deletions.
   void finish_start();
 

@@ -31,6 +31,7 @@ CASES = {
     'tideline_impaired_replicas{cause="log_stalled"}': (BRIEFLY_TWO, ONE, "ReplicaImpaired"),
     'tideline_replica_is_recovering{shard="3"}': ("1+0x30 0+0x149", ONE, "ReplicaRebuilding"),
     "tideline_store_rebuilds_total": (ZERO, "0+0x150 1+0x29", "StoreDamaged"),
+    "tideline_log_repairs_total": (ZERO, "0+0x150 1+0x29", "LogDamaged"),
     "tideline_elections_total": (GROWN_ONCE, GROWING, "RepeatedElections"),
     "tideline_clock_error_seconds": ("-0.5+0x180", "-2+0x180", "ClockError"),
     "tideline_disk_available_bytes": ("9000-1x180", "9000-9x180", "DiskFilling"),
@@ -61,9 +62,12 @@ def make_input(series, values):
     return {"series": f'{name}{{job="tideline",instance="node",{labels}}}', "values": values}
 
 
-def make_rule_test(faulty_series=None):
+def make_rule_test(faulty_series=None, faulty_values=None):
     """Expect that exactly the alert of faulty_series has fired during the three hours."""
-    inputs = [make_input(series, case[series == faulty_series]) for series, case in CASES.items()]
+    values_by_series = {series: case[series == faulty_series] for series, case in CASES.items()}
+    if faulty_values is not None:
+        values_by_series[faulty_series] = faulty_values
+    inputs = [make_input(series, values) for series, values in values_by_series.items()]
     expected_samples = []
     if faulty_series is not None:
         expected_samples = [{"labels": f'{{alertname="Tideline{CASES[faulty_series][2]}"}}', "value": 1}]
@@ -83,6 +87,9 @@ def test_each_alert_has_a_case():
 
 def test_each_fault_fires_only_its_alert(tmp_path):
     tests = [make_rule_test(), *(make_rule_test(series) for series, case in CASES.items() if case[2])]
+    # A start finds the damage after the node has been down for over an hour.
+    for series in ("tideline_store_rebuilds_total", "tideline_log_repairs_total"):
+        tests.append(make_rule_test(series, "0+0x30 _x119 1+0x29"))
     test_file = tmp_path / "tests.json"
     test_file.write_text(json.dumps({"rule_files": [str(RULES_FILE)], "tests": tests}))
     run_promtool("test", "rules", test_file)

@@ -118,6 +118,22 @@ TEST_F(DamageTest, ADamagedManifestCostsOnlyItsShard) {
   expect_replicas_after_any_interruption({"0+0<10", "8+2", "8+2"});
 }
 
+TEST_F(DamageTest, AStartCountsTheDamageThatItFinds) {
+  const auto reopen_and_count = [&] {
+    node_.reopen();
+    const std::vector counts{node_.get_statistic("store_rebuilds_total"),
+                             node_.get_statistic("log_repairs_total")};
+    node_.close();
+    return counts;
+  };
+  EXPECT_THAT(reopen_and_count(), ElementsAre(0, 0));
+  remove_path(get_table());
+  EXPECT_THAT(reopen_and_count(), ElementsAre(1, 0));
+  flip_byte(get_segment(3), 20);
+  EXPECT_THAT(reopen_and_count(), ElementsAre(0, 1));
+  EXPECT_THAT(reopen_and_count(), ElementsAre(0, 0));
+}
+
 // The log has no gap, but it also has none behind a snapshot that no epoch has followed yet.
 TEST_F(DamageTest, AMissingManifestIsNotTakenForAnEmptyStore) {
   remove_path(node_.get_store_directory() / "manifest");

@@ -147,16 +147,36 @@ TEST_F(FileIdentityTest, AStoreOfADiscardedHistoryIsDamaged) {
   }
 }
 
-TEST_F(FileIdentityTest, TheEpochsOfADamagedStoreStayReadableUntilTheNextAppend) {
+TEST_F(FileIdentityTest, TheEpochsOfADamagedStoreStayReadableUntilTheLogPassesThem) {
   flip_byte(node_.get_store_directory() / "manifest", 10);
   for (int start = 0; start < 2; ++start) {
     node_.reopen();
     EXPECT_TRUE(node_.replicas[0].log.epochs.empty());
-    EXPECT_EQ(node_.read_log(0, 1).size(), 2U);
+    EXPECT_EQ(node_.read_tail(0, 1).size(), 2U);
   }
   node_.append_epoch(0, 1, kTerm + 1, "epoch");
   node_.sync_log();
-  EXPECT_TRUE(node_.read_log(0, 2).empty());
+  EXPECT_TRUE(node_.read_tail(0, 2).empty());
+}
+
+TEST_F(FileIdentityTest, TheEpochsOfADamagedStoreStayReadableDuringItsRebuild) {
+  for (int damage_count = 0; damage_count < 2; ++damage_count) {
+    node_.close();
+    flip_byte(node_.get_store_directory() / "manifest", 10);
+    node_.reopen();
+    node_.append_epoch(0, 1, kTerm, "epoch");
+    node_.sync_log();
+    node_.save_checkpoint(1);
+    for (int start = 0; start < 2; ++start, node_.reopen()) {
+      EXPECT_EQ(node_.read_tail(0, 2).size(), 1U);
+      EXPECT_TRUE(node_.read_log(0, 2).empty());
+    }
+  }
+  VoteState vote_state = node_.replicas[0].log.vote_state;
+  ++vote_state.admitted_incarnation;
+  node_.get_log().append_vote_state(0, vote_state);
+  node_.sync_log();
+  EXPECT_TRUE(node_.read_tail(0, 2).empty());
 }
 
 TEST_F(FileIdentityTest, AStoreStaysValidIfStartsEndBeforeTheLogNamesThem) {

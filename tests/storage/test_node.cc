@@ -217,6 +217,15 @@ LogSequence TestNode::sync_log() const {
 
 std::vector<Epoch> TestNode::read_log(ShardId shard, EpochIndex first_index, size_t max_bytes) const {
   get_log().start_read(shard, first_index, max_bytes);
+  return wait_for_log_read(shard, first_index);
+}
+
+std::vector<Epoch> TestNode::read_tail(ShardId shard, EpochIndex first_index) const {
+  get_log().start_tail_read(shard, first_index, SIZE_MAX);
+  return wait_for_log_read(shard, first_index);
+}
+
+std::vector<Epoch> TestNode::wait_for_log_read(ShardId shard, EpochIndex first_index) const {
   std::vector<LogRead> reads;
   wait_until([&] { return !(reads = get_log().take_completed_reads()).empty(); });
   EXPECT_EQ(reads[0].shard, shard);

@@ -97,6 +97,7 @@ class TestNode {
   void append_epoch(ShardId shard, EpochIndex index, Term term, std::string payload) const;
   LogSequence sync_log() const;
   std::vector<Epoch> read_log(ShardId shard, EpochIndex first_index, size_t max_bytes = SIZE_MAX) const;
+  std::vector<Epoch> read_tail(ShardId shard, EpochIndex first_index) const;
 
   ShardStore& get_store(ShardId shard = 0) const { return *replicas[shard].store; }
   void put_bytes(std::string_view partition, std::string_view item, std::string_view bytes) const;
@@ -117,6 +118,8 @@ class TestNode {
   std::atomic<size_t> wake_count = 0;
 
  private:
+  std::vector<Epoch> wait_for_log_read(ShardId shard, EpochIndex first_index) const;
+
   Path root_;
   std::vector<StoreEvent> events_;
   std::mutex mutex_;

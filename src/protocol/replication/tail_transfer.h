@@ -4,6 +4,10 @@
 // being rebuilt, the shard has no leader until the intact copy has those epochs.
 #pragma once
 
+#include <map>
+#include <string>
+#include <vector>
+
 #include "protocol/messages/replication.h"
 #include "protocol/replication/follower.h"
 
@@ -25,6 +29,23 @@ class TailTransfer {
   void on_log_read(const LogRead& read);
 
  private:
+  // The progress of a search in one peer's log, whose replies have a limited size.
+  struct Fetch {
+    EpochIndex get_next_index() const { return first_index + divergent_epochs.size(); }
+
+    EpochIndex first_index = 0;
+    // The terms and payloads from first_index on, which differ from this log, but do not yet pass its end.
+    // They were unconfirmed when this log's last term began, so their leaders' limits bound their size.
+    std::vector<std::pair<Term, std::string>> divergent_epochs;
+  };
+  struct Comparison {
+    // The last epoch that both logs have.
+    EpochIndex common_index = 0;
+    // The last epoch of the reply that is valid and continues this log.
+    LogEnd end;
+  };
+
+  Comparison compare_epochs(const TailReply& reply) const;
   bool is_candidate() const { return replica_.election.is_pre_voting() && follower_.can_campaign(); }
   void send_request(NodeId peer);
 
@@ -33,8 +54,7 @@ class TailTransfer {
   Follower& follower_;
 
   Time next_request_time_ = Time::min();
-  // The log may end in epochs that the peer's has replaced, so the next request starts at the durable ones.
-  bool has_mismatch_ = false;
+  std::map<NodeId, Fetch> fetches_;
   // The candidate for which a read of the log is in progress.
   NodeId requester_ = kNoNode;
 };

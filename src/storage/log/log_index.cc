@@ -10,12 +10,29 @@
 namespace tideline {
 namespace {
 
-void add_epoch(ShardLog& log, EpochIndex index, const EpochLocation& location) {
+void add_epoch(ShardLog& log, const LogEnd& epoch, const EpochLocation& location) {
+  const EpochIndex index = epoch.index;
   const bool is_contiguous = index >= log.get_first_index() && index <= log.last_index + 1;
   log.locations.resize(is_contiguous ? index - log.get_first_index() : 0);
   log.locations.push_back(location);
   log.last_index = index;
-  log.discarded_epochs.locations.clear();
+  log.last_term = epoch.term;
+  if (epoch >= log.discarded_epochs.get_end()) log.discarded_epochs.locations.clear();
+}
+
+void set_vote_state(ShardLog& log, const VoteState& vote_state) {
+  // An admission follows all that the node has acknowledged to this shard, so discarded epochs that end after
+  // it are of another history.
+  if (vote_state.admitted_incarnation != log.vote_state.admitted_incarnation)
+    log.discarded_epochs.locations.clear();
+  log.vote_state = vote_state;
+}
+
+void discard_epochs(ShardLog& log) {
+  DiscardedEpochs epochs{std::exchange<EpochRange>(log, {}), std::exchange(log.last_term, 0)};
+  // Those of an earlier loss remain only if the log has not reached their end since.
+  if (log.discarded_epochs.locations.empty()) log.discarded_epochs = std::move(epochs);
+  log.paced_index = 0;
 }
 
 }  // namespace
@@ -38,15 +55,12 @@ void LogIndex::add_frame(const Path& directory, const Frame& frame,
     bytes.remove_suffix(decoder.get_remainder().size());
     ShardLog& log = shards[record.shard];
     if (record.has_vote_state()) {
-      log.vote_state = record.vote_state;
+      set_vote_state(log, record.vote_state);
     } else if (record.kind == LogRecordKind::kDiscardEpochs) {
-      EpochRange epochs = std::exchange<EpochRange>(log, {});
-      if (!epochs.locations.empty()) log.discarded_epochs = std::move(epochs);
-      log.last_term = 0;
-      log.paced_index = 0;
+      if (!log.locations.empty()) log.last_discarded_segment = get_segment(log.locations.back()).number;
+      discard_epochs(log);
     } else {
-      log.last_term = record.term;
-      add_epoch(log, record.index,
+      add_epoch(log, {record.term, record.index},
                 {static_cast<uint32_t>(segment.number), static_cast<uint32_t>(offset),
                  static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)});
     }

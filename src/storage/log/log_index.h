@@ -33,6 +33,12 @@ struct EpochRange {
   }
 };
 
+struct DiscardedEpochs : EpochRange {
+  LogEnd get_end() const { return {last_term, last_index}; }
+
+  Term last_term = 0;
+};
+
 struct ShardLog : EpochRange {
   // The log may have no epoch behind a snapshot, and after a migration no term.
   bool is_end_known() const { return last_index > 0 ? last_term != 0 : vote_state.min_log_end.term != 0; }
@@ -46,8 +52,11 @@ struct ShardLog : EpochRange {
   bool had_replica = false;
   // That of epoch last_index, or 0 if it is unknown.
   Term last_term = 0;
-  // The epochs that a kDiscardEpochs has removed, until another is appended. Another replica may lack them.
-  EpochRange discarded_epochs;
+  // The epochs that a kDiscardEpochs has removed, until the log reaches their end again or a new incarnation
+  // is admitted. Another replica may lack them.
+  DiscardedEpochs discarded_epochs;
+  // The number of the last segment with an epoch that a kDiscardEpochs has removed, or 0.
+  uint64_t last_discarded_segment = 0;
   // The store's durable checkpoint. Later epochs must be kept.
   EpochIndex checkpoint_index = 0;
   // The last snapshot that the store installed. Epochs up to it may be from a discarded history.
@@ -74,6 +83,8 @@ struct LogIndex {
   std::deque<Segment> segments;
   LogSequence sequence = 0;
   IncarnationList incarnations;
+  // The recovery has found a damaged or missing segment.
+  bool was_damaged = false;
 
   void add_segment(uint64_t number, uint64_t salt, uint64_t end_offset);
   // Adds the records of the next frame of the last segment, and passes each to `on_record`.

@@ -72,12 +72,15 @@ class LogRecovery {
     for (const Segment& replayed : index_.segments) salts.push_back(replayed.salt);
     choose_incarnation(
         witness.collect_evidence(salts, last_frame ? last_frame->header.sequence : index_.sequence));
+    // The replay drops a damaged segment and all before it. A gap shows that the oldest ones are missing.
+    index_.was_damaged = is_tail_lost_ || index_.segments.size() < numbers.size();
+    for (const auto& [shard, log] : index_.shards)
+      index_.was_damaged |= has_gap(log) && !has_lost_store(shard, log);
     write_new_segment(writer, last_frame);
     witness.begin_recording(index_.incarnations.get_current(), salts);
     witness.record_sync(writer.get_salt(), index_.sequence);
     remove_unused_segments(numbers);
-    for (const auto& [shard, log] : index_.shards) logs_[shard].vote_state = log.vote_state;
-    return std::move(logs_);
+    return read_recovered_logs(segment);
   }
 
  private:
@@ -110,7 +113,6 @@ class LogRecovery {
   }
 
   void restart_replay(const SegmentHeader& header) {
-    logs_.clear();
     index_.segments.clear();
     for (const ShardSummary& summary : header.shards) {
       if (summary.shard >= kMaxShardCount)
@@ -223,16 +225,37 @@ class LogRecovery {
   }
 
   void replay_frame(const Frame& frame) {
-    index_.add_frame(directory_, frame, [this](const LogRecord& record) {
-      if (record.has_vote_state()) return;
-      std::vector<Epoch>& epochs = logs_[record.shard].epochs;
-      if (record.kind == LogRecordKind::kDiscardEpochs) return epochs.clear();
-      while (!epochs.empty() && epochs.back().index + 1 != record.index) epochs.pop_back();
-      // Epochs behind a gap are replaced or discarded later, and would fill the memory until then.
-      if (record.index == index_.shards[record.shard].checkpoint_index + 1 + epochs.size()) {
-        epochs.push_back(record.copy_epoch());
+    index_.add_frame(directory_, frame, [](const LogRecord& /*record*/) {});
+  }
+
+  // Reads the epochs that no checkpoint covers. The replay cannot collect them, because a later record may
+  // discard all of a shard's epochs in the log, which would fill the memory until then.
+  std::map<ShardId, RecoveredLog> read_recovered_logs(LoadedSegment& buffer) const {
+    std::map<ShardId, RecoveredLog> logs;
+    for (const auto& [shard, log] : index_.shards) logs[shard].vote_state = log.vote_state;
+    for (const Segment& segment : index_.segments) {
+      bool is_loaded = false;
+      for (const auto& [shard, log] : index_.shards) {
+        std::vector<Epoch>& epochs = logs[shard].epochs;
+        while (const EpochLocation* location = log.find_location(log.checkpoint_index + 1 + epochs.size())) {
+          if (&index_.get_segment(*location) != &segment) break;
+          if (!std::exchange(is_loaded, true)) read_segment(file_system_, directory_, segment.number, buffer);
+          epochs.push_back(decode_epoch(buffer.bytes, segment.number, *location));
+        }
       }
-    });
+    }
+    return logs;
+  }
+
+  Epoch decode_epoch(std::string_view segment_bytes, uint64_t number, const EpochLocation& location) const {
+    const std::string_view bytes =
+        segment_bytes.substr(std::min<size_t>(location.offset, segment_bytes.size()), location.size);
+    LogRecord record;
+    if (compute_crc32c(bytes) != location.checksum || !decode(bytes, record)) {
+      throw_corruption(get_segment_path(directory_, number), "checksum mismatch at offset {1} of {0}",
+                       location.offset);
+    }
+    return record.copy_epoch();
   }
 
   void remove_unused_segments(const std::vector<uint64_t>& numbers) const {
@@ -252,7 +275,6 @@ class LogRecovery {
   bool is_tail_lost_ = false;
   // It applies to all replicas.
   DataLoss data_loss_ = DataLoss::kNone;
-  std::map<ShardId, RecoveredLog> logs_;
 };
 
 }  // namespace

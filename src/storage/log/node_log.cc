@@ -32,6 +32,17 @@ constexpr size_t kPacingStepsPerPeriod = 512;
 // space. Any fixed limit would be too short for some snapshot, which then needs another.
 constexpr size_t kCatchUpRetentionFactor = 3;
 
+std::vector<Epoch> decode_epochs(const std::vector<std::string>& records) {
+  std::vector<Epoch> epochs;
+  for (const std::string& bytes : records) {
+    LogRecord record;
+    // The index has decoded these bytes, and read_records has compared their checksum with its own.
+    TIDELINE_CHECK(decode(bytes, record));
+    epochs.push_back(record.copy_epoch());
+  }
+  return epochs;
+}
+
 }  // namespace
 
 NodeLog::NodeLog(NodeLogConfig config, std::map<ShardId, ShardLog> shards, FileSystem& file_system,
@@ -79,7 +90,7 @@ VoteState NodeLog::get_recovered_vote_state(ShardId shard) const {
 bool NodeLog::has_deleted_epochs(const std::vector<ShardId>& replica_shards) const {
   const std::lock_guard lock(index_mutex_);
   return std::ranges::any_of(index_.shards, [&](const auto& entry) {
-    return !entry.second.discarded_epochs.locations.empty() &&
+    return entry.second.last_discarded_segment >= index_.segments.front().number &&
            !std::ranges::binary_search(replica_shards, entry.first);
   });
 }
@@ -383,18 +394,22 @@ void NodeLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes
   });
 }
 
+void NodeLog::start_tail_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
+                              std::function<void(LogRead)> on_read) {
+  read_pool_.post_task([=, this, on_read = std::move(on_read)] {
+    std::vector<Epoch> epochs =
+        decode_epochs(read_records(shard, first_index, max_bytes, /*reads_discarded_epochs=*/true));
+    on_read({shard, first_index,
+             epochs.empty() ? read_epochs(shard, first_index, max_bytes) : std::move(epochs)});
+  });
+}
+
 std::vector<Epoch> NodeLog::read_epochs(ShardId shard, EpochIndex first_index, size_t max_bytes) {
   std::vector<Epoch> epochs;
   // A read of catch-up files ends with its file.
   for (size_t total_bytes = 0; total_bytes <= max_bytes / 2;) {
-    std::vector<Epoch> part;
-    for (const std::string& bytes :
-         read_records(shard, first_index + epochs.size(), max_bytes - total_bytes)) {
-      LogRecord record;
-      // The index has decoded these bytes, and read_records has compared their checksum with its own.
-      TIDELINE_CHECK(decode(bytes, record));
-      part.push_back(record.copy_epoch());
-    }
+    std::vector<Epoch> part =
+        decode_epochs(read_records(shard, first_index + epochs.size(), max_bytes - total_bytes));
     const bool is_in_segments = !part.empty();
     if (!is_in_segments)
       part = catch_up_log_->read_epochs(shard, first_index + epochs.size(), max_bytes - total_bytes);
@@ -408,15 +423,17 @@ std::vector<Epoch> NodeLog::read_epochs(ShardId shard, EpochIndex first_index, s
   return epochs;
 }
 
-std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_index, size_t max_bytes) {
+std::vector<std::string> NodeLog::read_records(ShardId shard, EpochIndex first_index, size_t max_bytes,
+                                               bool reads_discarded_epochs) {
   const std::lock_guard retirement_lock(retirement_mutex_);
   std::vector<std::pair<uint64_t, EpochLocation>> locations;
   {
     const std::lock_guard lock(index_mutex_);
     const ShardLog& log = index_.shards[shard];
-    if (first_index <= log.snapshot_index) return {};
+    if (!reads_discarded_epochs && first_index <= log.snapshot_index) return {};
     size_t total_size = 0;
-    const EpochRange& epochs = log.last_index == 0 ? log.discarded_epochs : log;
+    const EpochRange& epochs =
+        reads_discarded_epochs ? static_cast<const EpochRange&>(log.discarded_epochs) : log;
     while (const EpochLocation* location = epochs.find_location(first_index + locations.size())) {
       total_size += location->size;
       if (!locations.empty() && total_size > max_bytes) break;

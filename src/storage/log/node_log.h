@@ -76,6 +76,8 @@ class NodeLog {
   // These two are constant.
   VoteState get_recovered_vote_state(ShardId shard) const;
   const IncarnationList& get_incarnations() const { return index_.incarnations; }
+  // True if the start has found a damaged or missing segment. It is constant too.
+  bool was_damaged() const { return index_.was_damaged; }
   // True if the shard's replica has lost epochs, and has none in the log.
   bool has_lost_all_epochs(ShardId shard) const;
   // True if a segment still has discarded epochs of a shard that is not in the sorted `replica_shards`.
@@ -96,6 +98,9 @@ class NodeLog {
   // Calls `on_read` from another thread.
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
                   std::function<void(LogRead)> on_read);
+  // See Log::start_tail_read.
+  void start_tail_read(ShardId shard, EpochIndex first_index, size_t max_bytes,
+                       std::function<void(LogRead)> on_read);
 
   // Blocks until `record_count` records of `shard`, appended since the log was opened, are synced.
   void wait_until_synced(ShardId shard, uint64_t record_count);
@@ -140,7 +145,8 @@ class NodeLog {
   CatchUpLog::NeededIndexes trim_catch_up_log();
   std::vector<Epoch> read_epochs(ShardId shard, EpochIndex first_index, size_t max_bytes);
   // Reads only the segments.
-  std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes);
+  std::vector<std::string> read_records(ShardId shard, EpochIndex first_index, size_t max_bytes,
+                                        bool reads_discarded_epochs = false);
 
   const NodeLogConfig config_;
   const size_t segment_bytes_;

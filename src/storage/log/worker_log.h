@@ -30,12 +30,11 @@ class WorkerLog final : public Log {
   Duration get_sync_latency() const override { return log_.get_sync_latency(); }
 
   void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override {
-    log_.start_read(shard, first_index, max_bytes, [this](LogRead read) {
-      std::unique_lock lock(mutex_);
-      completed_reads_.push_back(std::move(read));
-      lock.unlock();
-      wake_worker_();
-    });
+    log_.start_read(shard, first_index, max_bytes, [this](LogRead read) { complete_read(std::move(read)); });
+  }
+  void start_tail_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override {
+    log_.start_tail_read(shard, first_index, max_bytes,
+                         [this](LogRead read) { complete_read(std::move(read)); });
   }
   std::vector<LogRead> take_completed_reads() override {
     const std::lock_guard lock(mutex_);
@@ -49,6 +48,13 @@ class WorkerLog final : public Log {
   uint64_t get_record_count(ShardId shard) { return record_counts_[shard]; }
 
  private:
+  void complete_read(LogRead read) {
+    std::unique_lock lock(mutex_);
+    completed_reads_.push_back(std::move(read));
+    lock.unlock();
+    wake_worker_();
+  }
+
   void append_record(const LogRecord& record) {
     batch_.encoded_size += get_encoded_size(record);
     batch_.records.push_back(record);

@@ -56,6 +56,7 @@ class EpochRun {
     return &epochs_[index - epochs_.front().index];
   }
   EpochIndex get_last_index() const { return epochs_.empty() ? 0 : epochs_.back().index; }
+  LogEnd get_end() const { return {epochs_.empty() ? 0 : epochs_.back().term, get_last_index()}; }
 
  private:
   std::deque<Epoch> epochs_;
@@ -72,7 +73,7 @@ struct PartialSnapshot {
 struct ShardDisk {
   VoteState vote_state;
   EpochRun epochs;
-  // What a damage has removed from `epochs`. It stays readable until the next epoch is synced.
+  // What a damage has removed from `epochs`. See ShardLog::discarded_epochs.
   EpochRun discarded_epochs;
   // The last epoch that was appended, which the log remembers after a truncation.
   LogEnd log_end;
@@ -85,7 +86,8 @@ struct ShardDisk {
   // or a table.
   void discard_epochs() {
     vote_state.min_log_end = std::max(vote_state.min_log_end, std::exchange(log_end, {}));
-    if (epochs.get_last_index() > 0) discarded_epochs = std::exchange(epochs, {});
+    if (discarded_epochs.get_last_index() == 0) discarded_epochs = epochs;
+    epochs = {};
   }
   void discard_store() {
     discard_epochs();

@@ -103,9 +103,10 @@ void NodeLog::persist_batches(size_t batch_count) {
   for (; batch_count > 0; --batch_count, unsynced_batches_.pop_front()) {
     const LogBatch& batch = unsynced_batches_.front();
     for (const auto& [shard, epoch] : batch.epochs) {
-      context_.disk.shards[shard].epochs.append_epoch(epoch);
-      context_.disk.shards[shard].discarded_epochs = {};
-      context_.disk.shards[shard].log_end = {epoch.term, epoch.index};
+      ShardDisk& disk = context_.disk.shards[shard];
+      disk.epochs.append_epoch(epoch);
+      disk.log_end = {epoch.term, epoch.index};
+      if (disk.log_end >= disk.discarded_epochs.get_end()) disk.discarded_epochs = {};
       context_.monitor.record_synced_epoch(context_.node, shard, epoch);
     }
     for (const auto& [shard, vote_state] : batch.vote_states) {
@@ -113,6 +114,8 @@ void NodeLog::persist_batches(size_t batch_count) {
       require_condition(vote_state.term >= stored.term,
                         "node {} shard {}: the stored term went from {} to {}", context_.node, shard,
                         stored.term, vote_state.term);
+      if (vote_state.admitted_incarnation != stored.admitted_incarnation)
+        context_.disk.shards[shard].discarded_epochs = {};
       stored = vote_state;
       context_.monitor.record_synced_vote({context_.node, context_.disk.incarnations.get_current()}, shard,
                                           vote_state);
@@ -139,12 +142,14 @@ LogSequence SimulatedLog::submit_batch() {
   return node_log_.submit_batch(std::exchange(open_batch_, {}));
 }
 
-void SimulatedLog::start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) {
-  context_.schedule_read([this, shard, first_index, max_bytes] {
+void SimulatedLog::schedule_read(ShardId shard, EpochIndex first_index, size_t max_bytes, bool is_tail_read) {
+  context_.schedule_read([this, shard, first_index, max_bytes, is_tail_read] {
     node_log_.retain_epochs(shard, first_index);
     LogRead& read = completed_reads_.emplace_back(LogRead{shard, first_index, {}});
     const ShardDisk& disk = context_.disk.shards[shard];
-    const EpochRun& epochs = disk.discarded_epochs.get_last_index() > 0 ? disk.discarded_epochs : disk.epochs;
+    const EpochRun& epochs = is_tail_read && disk.discarded_epochs.find_epoch(first_index) != nullptr
+                                 ? disk.discarded_epochs
+                                 : disk.epochs;
     size_t byte_count = 0;
     while (const Epoch* epoch = epochs.find_epoch(first_index + read.epochs.size())) {
       byte_count += epoch->payload->size();

@@ -83,13 +83,20 @@ class SimulatedLog final : public Log {
   LogSequence submit_batch() override;
   LogSequence get_synced_sequence() const override { return context_.disk.log_sequence; }
   Duration get_sync_latency() const override { return context_.profile.max_sync_time * 3 / 4; }
-  void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override;
+  void start_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override {
+    schedule_read(shard, first_index, max_bytes, /*is_tail_read=*/false);
+  }
+  void start_tail_read(ShardId shard, EpochIndex first_index, size_t max_bytes) override {
+    schedule_read(shard, first_index, max_bytes, /*is_tail_read=*/true);
+  }
   void set_catch_up_index(ShardId shard, EpochIndex first_index) override {
     node_log_.set_catch_up_index(shard, first_index);
   }
   std::vector<LogRead> take_completed_reads() override { return std::exchange(completed_reads_, {}); }
 
  private:
+  void schedule_read(ShardId shard, EpochIndex first_index, size_t max_bytes, bool is_tail_read);
+
   const StorageContext& context_;
   NodeLog& node_log_;
   Task wake_worker_;
