@@ -69,6 +69,8 @@ struct NodeMemory {
   CatchUpSpace catch_up_space;
   // The open records of all replicas, which have yet to reach a write buffer. It only counts them.
   MemoryPool open_records{MemoryPool::kUnlimitedBytes};
+  // The replicas that are cut off from their shards. While there is one, all stores retain earlier versions.
+  std::atomic<int> stalled_replica_count = 0;
 };
 
 }  // namespace tideline

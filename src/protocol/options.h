@@ -51,7 +51,7 @@ struct ProtocolOptions {
   // failure doubles that, up to 64 times.
   Duration leader_probation = std::chrono::seconds(30);
   // An arbiter gets the vote of a copy that has been unreachable for this long.
-  Duration arbiter_delay = std::chrono::seconds(5);
+  Duration arbiter_delay = std::chrono::seconds(2);
   // A piece that waits longer for locks is aborted.
   Duration lock_timeout = std::chrono::seconds(5);
   // A gateway answers kUnknown after this long.

@@ -159,7 +159,10 @@ void Replica::update_health() {
 
 // The log of this replica may be too old to name the leader.
 void Replica::send_history_queries() {
-  const auto peers = state_.list_peers();
+  auto peers = state_.list_peers();
+  for (const NodeId node : state_.incarnation.list_waived_nodes()) {
+    if (context_.topology.has_node(node) && std::ranges::count(peers, node) == 0) peers.push_back(node);
+  }
   for (const NodeId peer : peers) state_.history.send_query(peer);
   const NodeId leader = context_.cluster_view.get_leader(state_.shard).node;
   if (leader != kNoNode && leader != context_.node && std::ranges::count(peers, leader) == 0)

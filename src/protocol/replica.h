@@ -76,7 +76,9 @@ class Replica {
  private:
   void route_message(NodeId sender, const LeaderStatus& status);
   void route_message(NodeId sender, const VoteRequest& request) {
-    if (check_directory(sender, request.membership)) state_.election.handle_vote_request(sender, request);
+    if (!check_directory(sender, request.membership)) return;
+    state_.incarnation.record_candidate(request);
+    state_.election.handle_vote_request(sender, request);
   }
   void route_message(NodeId sender, const VoteReply& reply) {
     state_.election.handle_vote_reply(sender, reply);

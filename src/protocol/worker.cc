@@ -27,7 +27,7 @@ class Worker::State {
       : services(config, host, log, now),
         gateway(services.commit, host, services.memory->retained_results, config.worker_index,
                 services.random()),
-        read_server(services.commit, services.memory->snapshot_reads),
+        read_server(services.commit, *services.memory),
         snapshot_gateway(services.commit, host, services.memory->snapshot_reads, read_server.get_pins(),
                          config.worker_index, services.random()),
         restart_readiness(services.topology, services.node, Timeouts(services.options), services.cluster_view,
@@ -106,9 +106,17 @@ class Worker::State {
     host_.delete_replica(shard);
   }
 
-  // A reply to a previous replica must not count for this one, and a waiver applies only to the start.
+  // A reply to a previous replica must not count for this one. The node's waiver applies only if the shard
+  // has already used it, or to a fork, which inherits its parent's voters. Elsewhere it would only depose a
+  // leader.
   void add_later_replica(ReplicaDisk disk) {
-    add_replica(std::move(disk), {services.random() | 1, services.replication.start.incarnations});
+    const ShardId shard = disk.shard;
+    ShardWaiver waiver = arbiters_.take_waiver(shard);
+    NodeStart start = services.replication.start;
+    start.process = services.random() | 1;
+    if (!waiver.has_started() && disk.checkpoint.index == 0) start.waiver = {};
+    add_replica(std::move(disk), start);
+    replicas_by_shard_[shard]->get_state().incarnation.adopt_waiver(std::move(waiver));
   }
 
   void receive_packet(NodeId sender, std::string_view packet) {
@@ -322,9 +330,12 @@ class Worker::State {
       send_watermark(sender, shard);
     } else if constexpr (std::is_same_v<Message, ReplicaRead>) {
       return read_server.handle_request(shard, message);
-    } else if constexpr (std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, BoundRequest>) {
+    } else if constexpr (std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, BoundRequest> ||
+                         std::is_same_v<Message, HistoryQuery>) {
       // During a rebuild, the storage has the vote state.
       if (!removed_shards.contains(shard)) arbiters_.handle_request(shard, sender, message);
+    } else if constexpr (std::is_same_v<Message, HistoryReply>) {
+      arbiters_.handle_reply(shard, sender, message);
     }
     return true;
   }

@@ -154,11 +154,11 @@ TEST_F(ArbiterBehindRelay, GetsNoSlotFromALeaderThatCannotReplicate) {
 
 class ArbiterDelay : public Scenario {
  protected:
-  // Returns the answer to a deposit after Virginia has rebooted, 7.5 s after Frankfurt has failed.
+  // Returns the answer to a deposit after Virginia has rebooted, 3.5 s after Frankfurt has failed.
   std::string deposit_after_reboot(bool changes_leader) {
     get_node(kFrankfurt).crash_process();
-    const Time reboot_time = environment_.get_time() + 7500ms;
-    run_for(4s);
+    const Time reboot_time = environment_.get_time() + 3500ms;
+    run_for(1800ms);
     if (changes_leader) move_leader(kVirginia, kOregon);
     run_for(reboot_time - environment_.get_time());
     get_node(kVirginia).cut_power();
@@ -172,9 +172,9 @@ TEST_F(ArbiterDelay, CountsFromTheFailureOfTheCopy) {
   EXPECT_EQ(deposit_after_reboot(/*changes_leader=*/false), "committed");
 }
 
-// Known issue 170. The deposit should commit.
-TEST_F(ArbiterDelay, ExpectedFailureIfTheLeaderChanges) {
-  EXPECT_THAT(deposit_after_reboot(/*changes_leader=*/true), StartsWith("aborted"));
+TEST_F(ArbiterDelay, ContinuesAcrossAChangeOfLeader) {
+  EXPECT_EQ(deposit_after_reboot(/*changes_leader=*/true), "committed");
+  move_leader(kVirginia, kVirginia);
 }
 
 // The parameters are the node that is down, and the one that reboots.
@@ -293,6 +293,15 @@ TEST_F(Arbiter, IsReplacedIfItFailsToo) {
   run_for(7s);
   reboot_node(kVirginia);
   expect_deposit_within(3s);
+}
+
+// Known issue 221. The deposit should commit.
+TEST_F(Arbiter, ExpectedFailureOfTwoCopiesWithoutTheArbiter) {
+  for (const NodeId node : {kOregon, kTokyo}) get_node(node).crash_process();
+  get_node(kFrankfurt).start_process();
+  run_for(10s);
+  EXPECT_THAT(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})),
+              StartsWith("aborted"));
 }
 
 TEST_F(Arbiter, IsNoCopy) {

@@ -34,6 +34,34 @@ TEST_F(Staleness, HoldsWhileStampsAreAheadOfEveryWallClock) {
   EXPECT_EQ(read_wallet(kOregon, 2000), "too_stale");
 }
 
+class StalenessWithWorkers : public Staleness {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    Staleness::configure_cluster(spec);
+    spec.worker_counts.assign(kSiteCount, 3);
+  }
+};
+
+// Of the shards with a copy in Tokyo, that of Oregon stalls, and that of Tokyo continues to write
+// checkpoints.
+TEST_F(StalenessWithWorkers, MinorityServesALiveAndAStalledShardTogether) {
+  for (const NodeId node : {kTokyo, kSingapore}) {
+    for (const NodeId peer : {kVirginia, kOregon, kFrankfurt}) {
+      block_link(node, peer);
+      block_link(peer, node);
+    }
+  }
+  run_for(200ms);
+  run_sends(100, 100ms, [&](int) { return submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1)}); });
+  run_for(1s);
+  ASSERT_EQ(read_snapshot(kTokyo, {.mode = ReadMode::kLocal}, {make_get(tokyo_wallet_)}), "snapshot 200");
+  for (const NodeId gateway : {kTokyo, kSingapore}) {
+    EXPECT_EQ(read_snapshot(gateway, {.mode = ReadMode::kLocal, .max_staleness_ms = 60'000},
+                            {make_get(tokyo_wallet_), make_get(oregon_wallet_)}),
+              "snapshot 100 100");
+  }
+}
+
 TEST_F(Staleness, HoldsAcrossASuspend) {
   write_without_oregon();
   SimulatedNode& oregon = get_node(kOregon);

@@ -8,6 +8,7 @@
 
 #include "protocol/messages/replication.h"
 #include "protocol/replication/context.h"
+#include "protocol/replication/shard_waiver.h"
 
 namespace tideline {
 
@@ -17,6 +18,9 @@ class Arbiters {
 
   void handle_request(ShardId shard, NodeId sender, const VoteRequest& request);
   void handle_request(ShardId shard, NodeId sender, const BoundRequest& request);
+  // A node with a waiver asks the waived voters whether they have lost their logs.
+  void handle_request(ShardId shard, NodeId sender, const HistoryQuery& query);
+  void handle_reply(ShardId shard, NodeId sender, const HistoryReply& reply);
 
   // Raises the bound and the term of `shard` to `bound`.
   void raise_bound(ShardId shard, LogEnd bound);
@@ -29,6 +33,8 @@ class Arbiters {
   void adopt_vote_state(ShardId shard, const VoteState& state);
   // Returns the state with which a new replica of `shard` continues, or none until that is synced.
   std::optional<VoteState> take_vote_state(ShardId shard);
+  // Returns the state of the waiver, with which that replica continues too.
+  ShardWaiver take_waiver(ShardId shard);
 
   bool has_unsubmitted_writes() const { return has_unsubmitted_writes_; }
   void on_batch_submitted(LogSequence sequence);
@@ -47,7 +53,11 @@ class Arbiters {
 
   // Returns the state of `shard` after it has seen `term`.
   VoteState make_state(ShardId shard, Term term);
-  ReplicaIdentity make_identity(const VoteState& state) const;
+  // A start marks a loss only in the shards of its topology, which may lack the child of a split.
+  void inherit_data_loss(ShardId shard, VoteState& state) const;
+  // Starts the waiver if the candidate needs it, which raises the term of `state`.
+  void update_waiver(ShardId shard, const VoteRequest& request, VoteState& state);
+  ReplicaIdentity make_identity(ShardId shard, const VoteState& state) const;
   bool has_pending_reply(ShardId shard) const;
   void write_state(ShardId shard, const VoteState& state);
   // Stores `state` if it is new, and sends `reply` once it is synced.
@@ -59,6 +69,8 @@ class Arbiters {
   std::map<ShardId, VoteState> vote_states_;
   // While a shard has a reply pending, it ignores requests. Their senders repeat them.
   std::map<ShardId, PendingReply> pending_replies_;
+  // From the first candidate that lists a waived incarnation until the admission or release of this one.
+  std::map<ShardId, ShardWaiver> waivers_;
   bool has_unsubmitted_writes_ = false;
 };
 

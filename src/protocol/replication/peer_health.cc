@@ -36,6 +36,9 @@ void PeerHealth::update_nodes() {
       peer.failure_count /= 2;
       peer.decay_time = now_ + kFailureHalfLife;
     }
+    const bool is_absent = !cluster_view_.is_reachable(node) || cluster_view_.is_suspected(node);
+    peer.absence_start =
+        is_absent && !is_cut_off() ? std::optional(peer.absence_start.value_or(now_)) : std::nullopt;
     const uint32_t previous_count =
         std::exchange(peer.process_count, cluster_view_.get_link(node).process_count);
     // A supervisor can restart a node before its link times out.

@@ -29,6 +29,10 @@ class PeerHealth {
   }
   // True if a replica on `node` has recently reported that it is behind.
   bool is_catching_up(NodeId node) const { return node < peers_.size() && now_ < peers_[node].catch_up_end; }
+  // Returns how long `node` has been silent or unreachable while this node had a link to another site.
+  Duration get_absence_duration(NodeId node) const {
+    return node < peers_.size() ? now_ - peers_[node].absence_start.value_or(now_) : Duration(0);
+  }
 
  private:
   struct Leadership {
@@ -47,6 +51,7 @@ class PeerHealth {
     Time decay_time;
     Time probation_end = Time::min();
     Time catch_up_end = Time::min();
+    std::optional<Time> absence_start;
   };
 
   // True if this node has no link to another site, so that the absence of a peer is no sign of its failure.

@@ -3,21 +3,14 @@
 #include <algorithm>
 
 namespace tideline {
-namespace {
-
-// If the waived site has data that this disk has lost, it may have later terms too. The gap keeps the epochs
-// of the two histories apart.
-constexpr Term kWaiverTermGap = 256;
-
-}  // namespace
 
 ReplicaIdentity ReplicaIncarnation::get_identity() const {
   const NodeStart& start = context_.start;
   ReplicaIdentity identity{.process = start.process,
                            .incarnation = start.get_incarnation(),
                            .data_loss = log_.get_vote_state().data_loss};
-  if (has_waiver_started_ && !is_admitted() && is_waiver_needed())
-    identity.waived_incarnations = start.incarnations.list_waivable(start.waiver.are_other_machines_retired);
+  if (waiver_.has_started() && !is_admitted() && is_waiver_needed())
+    identity.waived_incarnations = list_waived_incarnations(start);
   return identity;
 }
 
@@ -75,34 +68,24 @@ void ReplicaIncarnation::record_release(const LogEnd& position) {
   if (vote_state != log_.get_vote_state()) log_.set_vote_state(vote_state);
 }
 
-bool ReplicaIncarnation::is_waived(NodeId node) const {
-  // An arbiter may have joined in a later topology than this node has.
-  return node < context_.topology.nodes.size() &&
-         std::ranges::count(context_.start.waiver.sites, context_.topology.nodes[node].site) > 0;
-}
-
-bool ReplicaIncarnation::is_waiver_needed() const {
-  const Membership& membership = log_.get_memberships().get_latest();
-  std::vector<NodeId> nodes = membership.list_arbiters();
-  nodes.insert(nodes.end(), membership.copies.begin(), membership.copies.begin() + kVoterCount);
-  return std::ranges::any_of(nodes, [&](NodeId node) {
-    if (const auto peer = waived_peer_losses_.find(node); peer != waived_peer_losses_.end())
-      return peer->second == DataLoss::kLogLost;
-    return is_waived(node) && !context_.cluster_view.is_reachable(node);
-  });
+void ReplicaIncarnation::record_candidate(const VoteRequest& request) {
+  if (!context_.start.waiver.sites.empty() && request.log_end >= log_.get_end())
+    waiver_.record_candidate(request.membership);
 }
 
 Term ReplicaIncarnation::update_waiver(NodeId peer, Term term, DataLoss data_loss) {
-  if (is_waived(peer)) waived_peer_losses_[peer] = data_loss;
+  waiver_.record_data_loss(peer, data_loss);
   // A peer without its log does not know the shard's term.
   const bool is_term_known = data_loss != DataLoss::kLogLost;
-  return !has_waiver_started_ && is_term_known && !is_admitted() && is_waiver_needed() ? start_waiver(term)
-                                                                                       : 0;
+  const bool awaits_admission = !is_admitted() && !is_admission_unsynced_;
+  return !waiver_.has_started() && is_term_known && awaits_admission && is_waiver_needed()
+             ? start_waiver(term)
+             : 0;
 }
 
 Term ReplicaIncarnation::start_waiver(Term peer_term) {
-  has_waiver_started_ = true;
-  const std::vector<Incarnation> incarnations = get_identity().waived_incarnations;
+  const Term next_term = waiver_.start_waiver(std::max(log_.get_vote_state().term, peer_term));
+  const std::vector<Incarnation> incarnations = list_waived_incarnations(context_.start);
   const bool has_slot =
       std::ranges::any_of(log_.get_memberships().get_latest().old_voters, [&](const Voter& voter) {
         return voter.node == context_.node && std::ranges::count(incarnations, voter.incarnation) > 0;
@@ -118,7 +101,7 @@ Term ReplicaIncarnation::start_waiver(Term peer_term) {
         "on an empty disk";
   }
   context_.host.report_event(shard_, log_.get_vote_state().term, event);
-  return incarnations.empty() ? 0 : std::max(log_.get_vote_state().term, peer_term) + kWaiverTermGap;
+  return incarnations.empty() ? 0 : next_term;
 }
 
 }  // namespace tideline

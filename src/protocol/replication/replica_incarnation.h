@@ -2,11 +2,11 @@
 // and whether a waiver lets it count for earlier incarnations.
 #pragma once
 
-#include <map>
-
+#include "protocol/messages/replication.h"
 #include "protocol/planted_bug.h"
 #include "protocol/replication/applier.h"
 #include "protocol/replication/replica_identity.h"
+#include "protocol/replication/shard_waiver.h"
 
 namespace tideline {
 
@@ -45,11 +45,16 @@ class ReplicaIncarnation {
   // Starts or ends the waiver. `peer` has this replica's history, and has reported `term` and `data_loss`.
   // Returns the term that the replica must enter before it votes again, or 0.
   [[nodiscard]] Term update_waiver(NodeId peer, Term term, DataLoss data_loss);
+  void record_candidate(const VoteRequest& request);
+  // Continues the waiver that the node has used in this shard before it had the replica.
+  void adopt_waiver(ShardWaiver waiver) { waiver_ = std::move(waiver); }
+  // Returns the voters on whose state the waiver depends.
+  std::vector<NodeId> list_waived_nodes() const {
+    return waiver_.list_waived_nodes(context_, log_.get_memberships().get_latest());
+  }
 
  private:
-  bool is_waived(NodeId node) const;
-  // True if a voter at a waived site is unreachable, or has lost its log and with it all that it could add.
-  bool is_waiver_needed() const;
+  bool is_waiver_needed() const { return waiver_.is_needed(context_, log_.get_memberships().get_latest()); }
   Term start_waiver(Term peer_term);
 
   const ReplicationContext& context_;
@@ -60,9 +65,7 @@ class ReplicaIncarnation {
   bool is_admission_unsynced_ = false;
   // A release has cleared VoteState::data_loss, and the admission has yet to complete the recovery.
   bool is_loss_released_ = false;
-  // The last report of each peer at a waived site.
-  std::map<NodeId, DataLoss> waived_peer_losses_;
-  bool has_waiver_started_ = false;
+  ShardWaiver waiver_;
 };
 
 }  // namespace tideline

@@ -33,8 +33,11 @@ bool VoterPlacement::has_recent_contact(NodeId node) const {
 }
 
 bool VoterPlacement::is_absent(NodeId node) const {
-  return !is_reachable(context_, node) &&
-         std::max(term_start_, get_last_contact(node)) <= context_.clock.now - context_.options.arbiter_delay;
+  const Duration delay = context_.options.arbiter_delay;
+  // An absence that began in an earlier term counts too. PeerHealth lacks the nodes of later topologies.
+  return !is_reachable(context_, node) && get_last_contact(node) <= context_.clock.now - delay &&
+         (term_start_ <= context_.clock.now - delay ||
+          context_.peer_health.get_absence_duration(node) >= delay);
 }
 
 bool VoterPlacement::conflicts_with_learner(const Membership& membership, VoterSlot slot,

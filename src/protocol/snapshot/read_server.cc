@@ -50,7 +50,9 @@ struct ReadServer::Shard : ReplicaSource {
   Time next_demand;
   // The logged clock at the last heartbeat.
   uint64_t heartbeat_clock = 0;
-  bool retains_versions = false;
+  bool is_stalled = false;
+  // The clock of the retention pin, from the start of a stall of any shard until its end.
+  std::optional<uint64_t> retained_clock;
 };
 
 struct ReadServer::Read {
@@ -89,8 +91,11 @@ struct ReadServer::Read {
   size_t charged_bytes = 0;
 };
 
-ReadServer::ReadServer(const CommitContext& context, MemoryPool& pool)
-    : context_(context), pool_(pool), shards_(context.topology.shards.size()) {}
+ReadServer::ReadServer(const CommitContext& context, NodeMemory& memory)
+    : context_(context),
+      pool_(memory.snapshot_reads),
+      stalled_replica_count_(memory.stalled_replica_count),
+      shards_(context.topology.shards.size()) {}
 
 ReadServer::~ReadServer() {
   for (const auto& [id, read] : reads_) pool_.remove_bytes(read->shard.shard, read->charged_bytes);
@@ -112,6 +117,7 @@ void ReadServer::remove_replica(ShardId shard_id) {
   }
   for (Read* read : refused_reads) refuse_read(*read, Cause::kNoReplica);
   pins_.remove_source(*shard);
+  set_stalled(*shard, false);
   waiting_shards_.erase(shard_id);
   std::erase(polled_shards_, shard.get());
 }
@@ -170,16 +176,36 @@ void ReadServer::handle_lease(NodeId gateway, const PinLease& lease) {
                     lease.is_granted ? std::optional(PinTable::Holder(gateway, lease.client)) : std::nullopt);
 }
 
-// A read of several shards needs one clock that all of them can read, which may be below this shard's last
-// write.
-void ReadServer::retain_versions_if_stalled(Shard& shard) const {
-  const bool is_stalled =
-      std::exchange(shard.heartbeat_clock, shard.state.get_clock()) == shard.state.get_clock() &&
-      shard.ages.get_newest_time() < context_.clock.elapsed_time - kMaxNormalAge;
-  if (is_stalled == shard.retains_versions) return;
-  if (!is_stalled) shard.reader.release_pin(kRetentionPinId);
-  shard.retains_versions =
-      is_stalled && shard.reader.create_pin(kRetentionPinId, shard.reader.get_oldest_clock());
+void ReadServer::set_stalled(Shard& shard, bool is_stalled) {
+  stalled_replica_count_ += int{is_stalled} - int{std::exchange(shard.is_stalled, is_stalled)};
+}
+
+// A read of several shards needs one clock that all of them can read. That is at most the last one of a
+// stalled shard, which may be below the last write of that shard and of the others, and whose copies may be
+// elsewhere.
+void ReadServer::update_retention() {
+  bool has_stalled_shard = false;
+  for (ShardId shard_id = 0; shard_id < shards_.size(); ++shard_id) {
+    has_stalled_shard |= !context_.cluster_view.is_available(shard_id, context_.clock.now);
+    Shard* shard = shards_[shard_id].get();
+    if (shard == nullptr) continue;
+    const uint64_t clock = shard->state.get_clock();
+    set_stalled(*shard, std::exchange(shard->heartbeat_clock, clock) == clock &&
+                            shard->ages.get_newest_time() < context_.clock.elapsed_time - kMaxNormalAge);
+  }
+  has_stalled_shard |= stalled_replica_count_ > 0;
+  for (const std::unique_ptr<Shard>& shard : shards_) {
+    if (shard == nullptr) continue;
+    const uint64_t oldest_clock = shard->reader.get_oldest_clock();
+    if (!shard->retained_clock) {
+      if (has_stalled_shard && shard->reader.create_pin(kRetentionPinId, oldest_clock))
+        shard->retained_clock = oldest_clock;
+    } else if (!has_stalled_shard || oldest_clock > shard->retained_clock) {
+      // A pin that has lost its versions to the memory budget would only keep that budget exhausted.
+      shard->reader.release_pin(kRetentionPinId);
+      if (!has_stalled_shard || shard->is_stalled) shard->retained_clock.reset();
+    }
+  }
 }
 
 std::optional<AgeBound> ReadServer::find_required_bound(const Read& read) {
@@ -416,9 +442,7 @@ void ReadServer::cancel_reads(NodeId gateway, const CancelledSends& cancelled) {
 void ReadServer::on_heartbeat() {
   const Time now = context_.clock.now;
   pins_.run_timers(now);
-  for (const std::unique_ptr<Shard>& shard : shards_) {
-    if (shard != nullptr) retain_versions_if_stalled(*shard);
-  }
+  update_retention();
   std::vector<Read*> expired_reads;
   for (const auto& [id, read] : reads_) {
     if (read->deadline > now) break;

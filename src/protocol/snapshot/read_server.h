@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "admission/node_memory.h"
 #include "protocol/commit/context.h"
 #include "protocol/messages/commit.h"
 #include "protocol/messages/snapshot_read.h"
@@ -24,8 +25,8 @@ constexpr Duration kResolutionTimeout = std::chrono::seconds(3);
 
 class ReadServer {
  public:
-  // `pool` bounds the reads that wait or run.
-  ReadServer(const CommitContext& context, MemoryPool& pool);
+  // NodeMemory::snapshot_reads bounds the reads that wait or run.
+  ReadServer(const CommitContext& context, NodeMemory& memory);
   ~ReadServer();
 
   void set_shard_count(size_t shard_count);
@@ -60,8 +61,9 @@ class ReadServer {
 
   Read* find_read(uint64_t id);
   void demand_clock(Shard& shard);
-  // Keeps the versions of a replica that is cut off, whose last clocks stay the newest that it can read.
-  void retain_versions_if_stalled(Shard& shard) const;
+  void set_stalled(Shard& shard, bool is_stalled);
+  // Keeps the versions of all replicas while some shard is stalled, whose last clocks stay its newest ones.
+  void update_retention();
   // Returns what the partitions of `read` must have resolved, or none if the replica cannot show its age.
   static std::optional<AgeBound> find_required_bound(const Read& read);
   // True if the replica is probably catching up or cut off, so that another copy would answer sooner.
@@ -90,6 +92,7 @@ class ReadServer {
 
   const CommitContext& context_;
   MemoryPool& pool_;
+  std::atomic<int>& stalled_replica_count_;
   // Null for the shards of other workers.
   std::vector<std::unique_ptr<Shard>> shards_;
   PinTable pins_;
