@@ -12,5 +12,5 @@ The alert `TidelineNodeRestarting` uses the new metric `tideline_starts_total`.
 
 **Cost.** A node whose links all drop 30 times in an hour is replaced too, until it has been present for five minutes.
 
-**A side effect.** `SplitFaultTest` kills one leader three times, and then took up to 113 s instead of 15 to 25, waiting out a probation that it had escaped before. The fixtures that wait for preferred leaders now set `leader_probation` to 1 s, as the simulator sets it to 100 ms.
+**A side effect.** `SplitFaultTest` kills one leader three times, and then took 45 to 113 s, waiting out a probation that it had escaped before. The fixtures that wait for preferred leaders now set `leader_probation` to 1 s, as the simulator sets it to 100 ms, and it took 21 s.
 A planned stop can also end between two of a peer's checks, so the probation now ignores a node whose term has ended with a handover.
