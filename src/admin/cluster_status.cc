@@ -100,7 +100,20 @@ std::string_view describe_outage(v1::NodeStatus::Outage outage) {
   }
 }
 
-std::string describe_blocking_shard(const ShardReport& shard) {
+// An arbiter has no replica, so nothing else shows that the shard depends on it.
+std::string describe_missing_voters(const ShardReport& shard, const std::vector<NodeReport>& nodes) {
+  if (shard.replicas.empty()) return {};
+  const auto latest = std::ranges::max_element(
+      shard.replicas, {}, [](const ReplicaReport& replica) { return replica.status.last_index(); });
+  std::vector<std::string> names;
+  for (const NodeReport& node : nodes) {
+    if (!node.status && std::ranges::count(latest->status.voters(), node.name) > 0)
+      names.push_back(node.name);
+  }
+  return names.empty() ? "" : fmt::format(" (unreachable voters: {})", fmt::join(names, ", "));
+}
+
+std::string describe_blocking_shard(const ShardReport& shard, const std::vector<NodeReport>& nodes) {
   const Duration delay =
       std::max(shard.stalled_for, Duration(shard.get_leader_status().replication_lag_us()));
   const auto is_recovering = [](const ReplicaReport& replica) { return replica.status.is_recovering(); };
@@ -109,7 +122,7 @@ std::string describe_blocking_shard(const ShardReport& shard) {
                        shard.shard);
   }
   const std::string cause =
-      shard.leader.empty() ? "has no leader"
+      shard.leader.empty() ? "has no leader" + describe_missing_voters(shard, nodes)
                            : fmt::format("(leader {}) lags by {} ms", shard.leader, delay.count() / 1000);
   const std::string waiters = fmt::format("; {} sends and writes wait for it", shard.waiter_count);
   return fmt::format("shard {} {}{}", shard.shard, cause, shard.waiter_count > 0 ? waiters : "");
@@ -240,7 +253,7 @@ std::vector<std::string> ClusterStatus::list_problems() const {
   if (!has_answer()) return problems;
   const bool are_nodes_healthy = problems.empty();
   for (const ShardReport& shard : shards) {
-    if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard));
+    if (shard.is_blocking()) problems.push_back(describe_blocking_shard(shard, nodes));
     // Without the topology, replicas may be on nodes that were not asked.
     if (are_nodes_healthy && !shard.preferred_leader.empty() && shard.replicas.size() < kReplicaCount) {
       problems.push_back(

@@ -279,7 +279,11 @@ ReplicaStatus Replica::get_status() const {
                        .applied_row_count = state_.applier.get_row_count(),
                        .has_dominant_partition = state_.applier.has_dominant_partition(),
                        .is_learner = is_learner()};
-  if (leader_ != nullptr) leader_->describe_state(status);
+  if (leader_ != nullptr) {
+    leader_->describe_state(status);
+  } else if (!context_.cluster_view.has_leader(state_.shard, context_.clock.now)) {
+    status.placement.voters = state_.get_membership().list_voter_nodes();
+  }
   return status;
 }
 

@@ -26,6 +26,21 @@ TEST(ClusterStatus, NamesTheCausesOfAWaitForDisks) {
   EXPECT_THAT(problems, Contains(HasSubstr("node b has another history")));
 }
 
+TEST(ClusterStatus, NamesTheUnreachableVotersOfTheLatestMembership) {
+  std::vector<NodeReport> nodes{{.name = "b"}, {.name = "d"}, {.name = "e"}};
+  for (const std::string name : {"c", "a"}) {
+    v1::NodeStatus status;
+    status.set_state(v1::NodeStatus::SERVING);
+    status.add_shards();
+    v1::ReplicaStatus& replica = *status.add_replicas();
+    replica.set_last_index(name == "a" ? 9 : 5);
+    for (const char* voter : {"a", "b", name == "a" ? "d" : "c"}) replica.add_voters(voter);
+    nodes.push_back({.name = name, .status = status});
+  }
+  EXPECT_THAT(merge_node_reports(nodes, nullptr).list_problems(),
+              Contains("shard 0 has no leader (unreachable voters: b, d)"));
+}
+
 TEST(ClusterStatus, CopyAtAForbiddenSiteIsAProblem) {
   ClusterStatus status{.nodes = {{.name = "a-1", .status = v1::NodeStatus()}}};
   status.topology = Topology{.sites = {{"a"}, {"b"}, {"c"}, {"d"}},

@@ -455,7 +455,7 @@ class ReadOptions(_message.Message):
     def __init__(self, mode: _Optional[_Union[ReadOptions.Mode, str]] = ..., token: _Optional[bytes] = ..., max_staleness_ms: _Optional[int] = ..., page: _Optional[_Union[PageQuery, _Mapping]] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "has_history_conflict", "impairment", "is_computing_digest", "is_lagging", "is_learner", "is_pinned", "is_receiving_snapshot", "is_recovering", "is_unverified", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "waiting_piece_count"]
+    __slots__ = ["applied_index", "digest", "digest_index", "epoch_bytes", "has_history_conflict", "impairment", "is_computing_digest", "is_lagging", "is_learner", "is_pinned", "is_receiving_snapshot", "is_recovering", "is_unverified", "last_index", "open_record_count", "replication_lag_us", "retained_commit_count", "role", "shard", "term", "unconfirmed_write_count", "undecided_prepare_count", "voters", "waiting_piece_count"]
     class Impairment(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -492,6 +492,7 @@ class ReplicaStatus(_message.Message):
     TERM_FIELD_NUMBER: _ClassVar[int]
     UNCONFIRMED_WRITE_COUNT_FIELD_NUMBER: _ClassVar[int]
     UNDECIDED_PREPARE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    VOTERS_FIELD_NUMBER: _ClassVar[int]
     WAITING_PIECE_COUNT_FIELD_NUMBER: _ClassVar[int]
     WORKER_LATE: ReplicaStatus.Impairment
     applied_index: int
@@ -516,8 +517,9 @@ class ReplicaStatus(_message.Message):
     term: int
     unconfirmed_write_count: int
     undecided_prepare_count: int
+    voters: _containers.RepeatedScalarFieldContainer[str]
     waiting_piece_count: int
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ..., is_computing_digest: bool = ..., impairment: _Optional[_Union[ReplicaStatus.Impairment, str]] = ..., is_unverified: bool = ..., has_history_conflict: bool = ..., is_pinned: bool = ..., is_learner: bool = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., is_recovering: bool = ..., is_receiving_snapshot: bool = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., replication_lag_us: _Optional[int] = ..., is_lagging: bool = ..., unconfirmed_write_count: _Optional[int] = ..., undecided_prepare_count: _Optional[int] = ..., retained_commit_count: _Optional[int] = ..., waiting_piece_count: _Optional[int] = ..., open_record_count: _Optional[int] = ..., epoch_bytes: _Optional[int] = ..., digest_index: _Optional[int] = ..., digest: _Optional[int] = ..., is_computing_digest: bool = ..., impairment: _Optional[_Union[ReplicaStatus.Impairment, str]] = ..., is_unverified: bool = ..., has_history_conflict: bool = ..., is_pinned: bool = ..., is_learner: bool = ..., voters: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RequestDigestRequest(_message.Message):
     __slots__ = ["shard"]

@@ -20,7 +20,7 @@ v1::NodeStatus::State convert_state(NodeState state) {
   return state == NodeState::kServing ? v1::NodeStatus::SERVING : v1::NodeStatus::STOPPING;
 }
 
-void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
+void convert_replica(const Topology& topology, const ReplicaStatus& source, v1::ReplicaStatus& target) {
   static_assert(v1::ReplicaStatus::LEADER == static_cast<int>(Role::kLeader) + 1);
   static_assert(v1::ReplicaStatus::Impairment_MAX == static_cast<int>(Impairment::kLast));
   target.set_shard(source.shard);
@@ -31,6 +31,10 @@ void convert_replica(const ReplicaStatus& source, v1::ReplicaStatus& target) {
   target.set_has_history_conflict(source.has_history_conflict);
   target.set_is_pinned(source.is_pinned);
   target.set_is_learner(source.is_learner);
+  for (const NodeId node : source.placement.voters) {
+    if (source.role != Role::kLeader && node < topology.nodes.size())
+      target.add_voters(topology.nodes[node].name);
+  }
   target.set_is_receiving_snapshot(source.is_receiving_snapshot);
   target.set_impairment(static_cast<v1::ReplicaStatus::Impairment>(source.impairment));
   target.set_last_index(source.last_index);
@@ -62,7 +66,7 @@ void add_counters(std::span<const WorkerStatus> workers, std::span<const Fronten
 #undef TIDELINE_ADD_COUNTER
 }
 
-void add_replicas(std::span<const WorkerStatus> workers, v1::NodeStatus& status) {
+void add_replicas(const Topology& topology, std::span<const WorkerStatus> workers, v1::NodeStatus& status) {
   std::vector<ReplicaStatus> replicas;
   for (const WorkerStatus& worker : workers) {
     status.set_pending_send_count(status.pending_send_count() + worker.pending_send_count);
@@ -70,7 +74,7 @@ void add_replicas(std::span<const WorkerStatus> workers, v1::NodeStatus& status)
     replicas.insert(replicas.end(), worker.replicas.begin(), worker.replicas.end());
   }
   std::ranges::sort(replicas, {}, &ReplicaStatus::shard);
-  for (const ReplicaStatus& replica : replicas) convert_replica(replica, *status.add_replicas());
+  for (const ReplicaStatus& replica : replicas) convert_replica(topology, replica, *status.add_replicas());
 }
 
 // The worker that a shard is assigned to names its leader, and every worker can have waiters.
@@ -202,7 +206,7 @@ absl::StatusOr<v1::NodeStatus> collect_node_status(const NodeMonitor& monitor, D
   const absl::StatusOr<std::vector<WorkerStatus>> workers = runtime.collect_worker_statuses(timeout);
   if (!workers.ok()) return workers.status();
   add_counters(*workers, monitor.get_frontends(), status);
-  add_replicas(*workers, status);
+  add_replicas(*runtime.get_current_topology(), *workers, status);
   add_shard_views(runtime, *workers, status);
   add_links(runtime, status);
   const Duration clock_error = runtime.get_peer_exchange().get_clock_error();
