@@ -39,8 +39,12 @@ InputFormat select_format(const ImportArguments& arguments) {
     exit_with_message(
         ExitStatus::kRejected,
         fmt::format(
-            "the import is incomplete: a row that is not marked as history has an item that ends like a "
-            "stamp, and would expire. If such rows are history, delete {} and pass --history PREFIX, "
+            "the import is incomplete: a row has an item that ends like a stamp, and would expire early. "
+            "If it is marked as history, an earlier retention has already expired its time, which `retention "
+            "show` "
+            "prints; remove such rows from the file, or give their items another prefix, and start a new "
+            "import. "
+            "If such rows are unmarked history, delete {} and pass --history PREFIX, "
             "without --overwrite. That imports a key again if it has been deleted since",
             options.progress_file.string()));
   }
