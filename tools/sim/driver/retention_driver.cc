@@ -1,7 +1,5 @@
 #include "sim/driver/retention_driver.h"
 
-#include <ranges>
-
 #include "protocol/replica.h"
 
 namespace tideline::sim {
@@ -94,7 +92,8 @@ void RetentionDriver::schedule_command() {
 
 void RetentionDriver::end_retention() {
   stop_requests();
-  const auto has_shard_ended = [&](const RetentionRecord& record) {
+  const auto has_shard_ended = [&](const auto& entry) {
+    const RetentionRecord& record = entry.second;
     const RetentionSettings& settings = record.settings;
     return settings == records_.at(kPolicyShard).settings && settings.policy.start_clock == 0 &&
            settings.policy.version != 0 && record.horizons.purge.write_clock >= settings.purge_clock &&
@@ -108,8 +107,7 @@ void RetentionDriver::end_retention() {
   records_.clear();
   const auto have_all_ended = [&] {
     const size_t shard_count = cluster_.get_confirmed_topology().shards.size();
-    if (records_.size() == shard_count && std::ranges::all_of(records_ | std::views::values, has_shard_ended))
-      return true;
+    if (records_.size() == shard_count && std::ranges::all_of(records_, has_shard_ended)) return true;
     for (ShardId shard = 0; shard < shard_count; ++shard) read_retention(shard, handle_record);
     return false;
   };
