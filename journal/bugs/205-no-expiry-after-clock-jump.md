@@ -4,13 +4,13 @@
 
 **Cause.** A shard's clock never runs backwards, so all later stamps were a year ahead. The horizons followed the time of day.
 
-**Fix.** While its clock is ahead, a leader samples it, and ages the samples on its monotonic clock. A stamp expires once a sample at or above it is as old as the retention.
+**Fix.** While its clock is ahead, a leader samples it, and ages the samples by the lesser of its monotonic clock's and the time of day's progress. A stamp expires once a sample at or above it is as old as the retention.
 [The decision](../decisions/erasure-deadlines.md) has the alternatives.
 
 **Tests.** `Retention.DataExpiresAndErasuresCompleteAfterACorrectedClockJump`, `RetentionScheduleTest.StampsFromTheFutureExpireByElapsedTimeWithFewSamples` and `ClocksThatFallBackExpireNothingEarly`.
 `RetentionWorkload` measured ages only in stamps, which made this bug a requirement. It now also accepts an expiry once the retention has passed in true time since the first send that may have committed.
 
-**Cost.** After a jump, records have up to about 100 samples, and data lasts up to a quarter longer. Below cluster version 6 the samples are not logged, so each new leader starts to count again.
+**Cost.** After a jump, records have up to about 100 samples, and data lasts up to a quarter and 2 s longer. Below cluster version 6 the samples are not logged, so each new leader starts to count again.
 Once the horizon of a history has passed into the future, an import of rows with correct stamps [is refused](254-import-drops-history.md).
 
 **Not fixed.** Rows of request ids still stay for the length of the jump, without their results if those have a retention or an erasure follows. Their horizon is also compared with the clients' request times, so it cannot follow the stamps.

@@ -1,7 +1,7 @@
 # Deadlines of erasures, and the age of stamps
 
 Bugs [171](../bugs/171-retention-set-during-clock-jump.md), [203](../bugs/203-retention-set-cancels-erasure.md) and [205](../bugs/205-no-expiry-after-clock-jump.md) had one root: a horizon was the time of day minus the current policy's
-duration, and each of the two can change. The rejected options were reasoned through, not built.
+duration, and each of the two can change. Unless a row says otherwise, the rejected options were reasoned through, not built.
 
 ## Where an erasure keeps its deadline
 
@@ -21,7 +21,8 @@ Each shard could derive the duration from its own policy. That fails for a shard
 | Wait for the duration, then raise the horizon to the erasure's clock | Completes erasures, but history and other results still stay. |
 | Let a shard's clock keep running while it is ahead | It would never rejoin the time of day, and the data from before the jump would expire early by the jump's length. |
 | Samples of the shard's clock with the time of day | The first design. Clocks that fall back a year give a sample that is a year old at once, and expires everything. |
-| **Samples with an age, counted on monotonic clocks** | Chosen. No wall clock can make an age too high. Time without a leader is not counted, which only delays. |
+| Samples with an age, counted on the leader's monotonic clock | Built first. It passed 1,800 seeds, and then 2 of 1,500 expired history early, both with skewed clocks: one node's monotonic clock can run fast. |
+| **An age that counts only the time that both clocks confirm** | Chosen, with a margin of 2 s. Without that, one of those seeds still failed: a leader's estimate of the time of day may gain up to its error bound. Time without a leader is not counted, which only delays. |
 
 A sample is dropped if its neighbours are within a quarter of their age. The test of a retention of 10,000 steps stays below 100 samples.
 

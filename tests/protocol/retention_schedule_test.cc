@@ -4,6 +4,7 @@
 
 #include "protocol/records/epoch_builder.h"
 #include "protocol/request_id/id_partition_fill.h"
+#include "protocol/retention/clock_samples.h"
 
 namespace tideline {
 namespace {
@@ -19,6 +20,7 @@ constexpr uint64_t kYear = kSecond * 365 * 86'400;
 void advance_record(uint64_t time_of_day, Duration elapsed_time, RetentionRecord& record,
                     uint64_t peer_trusted_clock = 0, uint64_t shard_clock = 0) {
   advance_trusted_clock(time_of_day, elapsed_time, record, peer_trusted_clock);
+  SampleTimer().age_samples(elapsed_time, time_of_day, record.clock_samples);
   advance_horizons(time_of_day, elapsed_time, std::max(shard_clock, time_of_day), record);
 }
 
@@ -157,6 +159,17 @@ TEST(RetentionScheduleTest, StampsFromTheFutureExpireByElapsedTimeWithFewSamples
     ASSERT_FALSE(horizon.has_expired(kStart + kYear + step - 9'999)) << step;
     ASSERT_TRUE(step < 12'600 || horizon.has_expired(kStart + kYear + step - 12'600)) << step;
   }
+}
+
+TEST(RetentionScheduleTest, NeitherAFastMonotonicClockNorAJumpAgesASample) {
+  SampleTimer timer;
+  std::vector<ClockSample> samples(1);
+  timer.age_samples(0s, kStart, samples);
+  timer.age_samples(5s, kStart + kSecond, samples);
+  timer.age_samples(1s, kStart + kYear, samples);
+  timer.age_samples(1s, kStart + 3 * kSecond, samples);
+  timer.age_samples(1s, kStart + 4 * kSecond, samples);
+  EXPECT_EQ(samples[0].age_us, 3 * kSecond);
 }
 
 TEST(RetentionScheduleTest, ClocksThatFallBackExpireNothingEarly) {

@@ -5,16 +5,18 @@
 namespace tideline {
 namespace {
 
-// A monotonic clock runs fast by less than one part in this many.
-constexpr int64_t kInverseDriftRate = 1000;
 // The gap between two samples stays below the age of the later one divided by this.
 constexpr uint64_t kAgePerGap = 4;
 
 }  // namespace
 
-void age_clock_samples(Duration elapsed_time, std::vector<ClockSample>& samples) {
-  for (ClockSample& sample : samples)
-    sample.age_us += (elapsed_time - elapsed_time / kInverseDriftRate).count();
+void SampleTimer::age_samples(Duration elapsed_time, uint64_t time_of_day,
+                              std::vector<ClockSample>& samples) {
+  if (time_of_day + kMaxClockLeadUs < time_of_day_) time_of_day_ = time_of_day;
+  if (time_of_day <= time_of_day_) return;
+  const uint64_t step_us = std::min<uint64_t>(elapsed_time.count(), time_of_day - time_of_day_);
+  time_of_day_ = time_of_day;
+  for (ClockSample& sample : samples) sample.age_us += step_us;
 }
 
 void add_clock_sample(uint64_t clock, std::vector<ClockSample>& samples) {
@@ -30,8 +32,10 @@ void add_clock_sample(uint64_t clock, std::vector<ClockSample>& samples) {
 }
 
 uint64_t find_sampled_horizon(const std::vector<ClockSample>& samples, uint64_t duration_us) {
+  // A leader's estimate of the time of day may have gained this much on the cluster's.
+  const uint64_t min_age_us = duration_us + kMaxClockLeadUs;
   const auto end = std::ranges::partition_point(
-      samples, [&](const ClockSample& sample) { return sample.age_us >= duration_us; });
+      samples, [&](const ClockSample& sample) { return sample.age_us >= min_age_us; });
   return end == samples.begin() ? 0 : std::prev(end)->clock + 1;
 }
 

@@ -9,7 +9,21 @@
 
 namespace tideline {
 
-void age_clock_samples(Duration elapsed_time, std::vector<ClockSample>& samples);
+// Correct wall clocks keep a shard's clock within this distance of the time of day.
+constexpr uint64_t kMaxClockLeadUs = 2'000'000;
+
+// Ages samples by the time that both a leader's monotonic clock and the cluster's time of day confirm. The
+// first may run fast on one node, and the second may jump on all.
+class SampleTimer {
+ public:
+  // `elapsed_time` is the monotonic time since the last call.
+  void age_samples(Duration elapsed_time, uint64_t time_of_day, std::vector<ClockSample>& samples);
+
+ private:
+  // The highest time of day since the clocks were last set back.
+  uint64_t time_of_day_ = 0;
+};
+
 // Appends the shard's current `clock`. It removes the samples without which no data outlasts its retention by
 // more than a further quarter, so their count is logarithmic in the age of the oldest.
 void add_clock_sample(uint64_t clock, std::vector<ClockSample>& samples);

@@ -88,8 +88,9 @@ void RetentionKeeper::complete_epoch() {
 }
 
 void RetentionKeeper::update_trusted_clock() {
-  advance_trusted_clock(clock_.wall_clock, clock_.now - std::exchange(last_clock_update_time_, clock_.now),
-                        record_, peer_trusted_clock_);
+  const Duration elapsed_time = clock_.now - std::exchange(last_clock_update_time_, clock_.now);
+  advance_trusted_clock(clock_.wall_clock, elapsed_time, record_, peer_trusted_clock_);
+  sample_timer_.age_samples(elapsed_time, clock_.wall_clock, record_.clock_samples);
 }
 
 void RetentionKeeper::advance_purge() {

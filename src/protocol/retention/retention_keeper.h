@@ -4,6 +4,7 @@
 #include "protocol/messages/retention.h"
 #include "protocol/messaging/leader_router.h"
 #include "protocol/records/epoch_builder.h"
+#include "protocol/retention/clock_samples.h"
 #include "protocol/retention/expiry_check.h"
 #include "protocol/worker_clock.h"
 
@@ -71,6 +72,7 @@ class RetentionKeeper {
   uint64_t announced_version_ = 0;
   // A purge that starts once its write clock is resolved.
   std::optional<PurgeScope> waiting_purge_;
+  SampleTimer sample_timer_;
   Time last_clock_update_time_;
   Time last_advance_time_;
   // The time of day at last_advance_time_.

@@ -70,7 +70,7 @@ void update_clock_samples(uint64_t trusted_clock, uint64_t shard_clock, Retentio
   const std::vector<uint64_t> durations = list_durations(record);
   const uint64_t max_duration_us = durations.empty() ? 0 : std::ranges::max(durations);
   std::erase_if(record.clock_samples, [&](const ClockSample& sample) {
-    return sample.age_us >= max_duration_us ||
+    return max_duration_us == 0 || sample.age_us >= max_duration_us + kMaxClockLeadUs ||
            sample.clock < subtract_duration(trusted_clock, max_duration_us);
   });
   if (max_duration_us != 0 && shard_clock > trusted_clock + kMaxClockLeadUs)
@@ -107,7 +107,6 @@ void advance_trusted_clock(uint64_t time_of_day, Duration elapsed_time, Retentio
                                        record.settings.policy.start_clock});
   // A new or restored cluster has no earlier time with which to compare its first one.
   clock = max_clock < kMinRequestTime ? time_of_day : std::clamp(time_of_day, clock, max_clock);
-  age_clock_samples(elapsed_time, record.clock_samples);
 }
 
 uint64_t find_overdue_result_clock(uint64_t time_of_day, const RetentionRecord& record) {

@@ -8,9 +8,6 @@
 
 namespace tideline {
 
-// Correct wall clocks keep a shard's clock within this distance of the time of day.
-constexpr uint64_t kMaxClockLeadUs = 2'000'000;
-
 // Merges `settings` and `erasure_limits` into `record`. An erasure without a limit gets the retention of the
 // policy in `settings`, or else of that in `record`. Returns true if anything has changed.
 bool adopt_settings(const RetentionSettings& settings, RetentionRecord& record,
