@@ -77,7 +77,7 @@ void run_status(const MaintenanceFlags& flags) {
   const Archive archive(flags.archive.resolve_location({.retry_timeout = kStatusRetryTimeout}));
   // The time that the lists take must not count as the archive's age.
   const Duration start_time = read_wall_clock();
-  Catalog catalog = Catalog::from_archive(archive);
+  Catalog catalog = Catalog::from_archive(archive, read_log_summary(archive));
   ArchiveStatus status{archive.get_cluster_id(), catalog.shards.size(), catalog.list_restorable_intervals(),
                        catalog.backup_clocks};
   if (!status.intervals.empty()) {

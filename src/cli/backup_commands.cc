@@ -12,12 +12,14 @@
 #include "archive/clock_text.h"
 #include "archive/feed/feed_server.h"
 #include "archive/maintenance/access_record.h"
+#include "base/descriptor_limit.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
 #include "cli/connection_flags.h"
 #include "cli/unit_flags.h"
 #include "server/access/access_reload.h"
 #include "server/logging.h"
+#include "server/runtime/process_allocator.h"
 #include "server/stop_signals.h"
 
 namespace tideline {
@@ -109,6 +111,8 @@ void run_archiver_process(const BackupFlags& flags) {
   if (std::min(flags.archiver.log_interval, flags.archiver.base_interval) < kMinInterval)
     throw std::runtime_error("--log-interval and --base-interval must be at least " +
                              format_duration(kMinInterval));
+  raise_descriptor_limit();
+  configure_process_allocator(archive::kAllocatorBudgetBytes);
   // Every thread must inherit the signal mask.
   const sigset_t signals = configure_signals();
   configure_process_logging("archiver");

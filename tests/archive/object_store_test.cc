@@ -35,6 +35,14 @@ class ObjectStoreTest : public testing::Test {
   std::unique_ptr<ObjectStore> store;
 };
 
+TEST_F(ObjectStoreTest, ListsOnlyTheFirstObjects) {
+  for (const char* name : {"a/c", "a/b/2", "a/b-1", "a/b/1", "a/a"}) store->write_object(name, "");
+  const std::vector<ObjectInfo> objects = store->list_objects("a/", "a/a", 2);
+  ASSERT_EQ(objects.size(), 2);
+  EXPECT_EQ(objects[0].name, "a/b-1");
+  EXPECT_EQ(objects[1].name, "a/b/1");
+}
+
 TEST_F(ObjectStoreTest, WritesReplacesAndRemovesAnObject) {
   EXPECT_EQ(store->read_object("a/name"), std::nullopt);
   store->write_object("a/name", "first");

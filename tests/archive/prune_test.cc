@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "archive/format/base_checks.h"
 #include "archive/maintenance/instant_age.h"
 #include "support/temporary_directory.h"
@@ -232,6 +234,29 @@ TEST_F(PruneTest, TheNewestInstantPrecedesAGapOnlyIfItsWriterKnewOfIt) {
   log.follows_gap = false;
   archive.write_log(log);
   EXPECT_THROW(select_newest_instant(archive, Catalog::from_archive(archive)), std::runtime_error);
+}
+
+TEST_F(PruneTest, WritesASummaryAndDeletesTheObjectsThatItSkips) {
+  // Replaces each of the three objects by 900. A prune reads only their names.
+  for (const LogName& log : archive.list_logs(0)) {
+    remove(directory.get_path() / log.format_name());
+    for (int number = 0; number < 900; ++number) {
+      const EpochIndex index = log.first_index + 400 * number;
+      const LogName name{0, index, index + 399, log.resolved_clock - uint64_t{40'000'000} * (899 - number)};
+      const std::filesystem::path path = directory.get_path() / name.format_name();
+      create_directories(path.parent_path());
+      std::ofstream{path};
+    }
+  }
+  prune_after(0h, 100h);
+  const Catalog catalog = Catalog::from_archive(archive, read_log_summary(archive));
+  EXPECT_TRUE(catalog.shards[0].has_skipped_logs);
+  EXPECT_THAT(catalog.list_restorable_intervals(),
+              ElementsAre(ClockInterval{get_clock(30h) + 1, get_clock(0h)}));
+  prune_after(0h, 5h);
+  EXPECT_THAT(archive.list_logs(0), SizeIs(900));
+  archive.get_store().write_object(kSummaryName, "damaged");
+  EXPECT_THAT(read_log_summary(archive), SizeIs(0));
 }
 
 TEST_F(PruneTest, LeavesOtherFilesAlone) {

@@ -1,10 +1,13 @@
 """A minimal S3 server on loopback, for the errors that a real one does not produce on demand."""
 
+import os
 import threading
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
+
+import pytest
 
 
 class S3Request(BaseHTTPRequestHandler):
@@ -83,3 +86,17 @@ class S3Mock(ThreadingHTTPServer):
             text += f"<Contents><Key>{key}</Key><LastModified>{time}</LastModified>"
             text += f"<Size>{len(content)}</Size><StorageClass>{storage_class}</StorageClass></Contents>"
         return f"<ListBucketResult>{text}</ListBucketResult>"
+
+
+@contextmanager
+def run_s3_mock():
+    """Run a server, and point the S3 variables of this process at it."""
+    with pytest.MonkeyPatch.context() as monkeypatch, S3Mock() as server:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.endpoint)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "id")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+        monkeypatch.setenv("no_proxy", "127.0.0.1")
+        yield server
+        server.shutdown()

@@ -3,7 +3,6 @@
 import base64
 import hashlib
 import itertools
-import os
 import threading
 
 import pytest
@@ -21,7 +20,7 @@ from archive_support import (
     stop_archiver,
     wait_until,
 )
-from s3_mock import S3Mock
+from s3_mock import run_s3_mock
 
 URL = "s3://backups/payments"
 SHARD_COUNT = 2
@@ -35,16 +34,9 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
-def server(monkeypatch):
-    for name in [name for name in os.environ if name.startswith("AWS_")]:
-        monkeypatch.delenv(name)
-    with S3Mock() as server:
-        monkeypatch.setenv("AWS_ENDPOINT_URL", server.endpoint)
-        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "id")
-        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
-        monkeypatch.setenv("no_proxy", "127.0.0.1")
+def server():
+    with run_s3_mock() as server:
         yield server
-        server.shutdown()
 
 
 def run_restore(directory, expected_status=0):

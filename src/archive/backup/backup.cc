@@ -54,7 +54,7 @@ class Backup {
           shard_count = std::max<size_t>(shard_count, child + 1);
       }
     }
-    Catalog catalog = Catalog::from_archive(archive_);
+    Catalog catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
     select_readable_bases(archive_, catalog, clock);
     archive_.write_payload(format_clock_name(kBackupPrefix, clock), "");
     return clock;

@@ -3,6 +3,7 @@
 #include "archive/archive_error.h"
 #include "base/clock.h"
 #include "config/machine_limits.h"
+#include "server/runtime/process_allocator.h"
 
 namespace tideline::archive {
 namespace {
@@ -13,23 +14,32 @@ constexpr Duration kPauseDelay = std::chrono::milliseconds(10);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 // The consumers then move to another archiver.
 constexpr Duration kFailureTimeout = std::chrono::seconds(5);
-// A thread waits for one replica at a time, which may be far away.
-constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kMaxDecodedBytes = size_t{128} << 10;
-// A shard whose logged clock is within this many microseconds of the last step never pauses.
-constexpr uint64_t kMinReadAhead = 1'000'000;
+constexpr size_t kMinWindowBytes = size_t{4} << 10;
+constexpr Duration kCollectInterval = std::chrono::milliseconds(100);
+
+// Streams free what the threads of their readers allocate, and there can be hundreds of those.
+void collect_memory_if_due() {
+  thread_local Time due_time = Time::min();
+  const Time now = read_monotonic_clock();
+  if (now < due_time) return;
+  collect_thread_memory();
+  due_time = now + kCollectInterval;
+}
 
 }  // namespace
 
-ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> after_clock, size_t max_bytes)
+ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> after_clock,
+                             ReaderLimits limits)
     : sources_(sources),
       first_shard_count_(sources.client.get_shard_count()),
-      max_bytes_(max_bytes),
+      limits_(std::move(limits)),
+      archive_(sources.archive),
       decoding_mutexes_(std::max(count_cores() / 4, 2)),
       assembler_(first_shard_count_) {
-  for (ShardId shard = 0; shard < first_shard_count_; ++shard)
-    shards_.push_back({ShardLog(sources, shard), after_clock});
-  loop_.emplace(shards_.size(), kMaxThreadCount, [this](size_t index, const std::stop_token&) {
+  for (ShardId shard = 0; shard < first_shard_count_; ++shard) add_shard(after_clock);
+  loop_.emplace(shards_.size(), limits_.max_thread_count, [this](size_t index, const std::stop_token&) {
+    collect_memory_if_due();
     return run_task(static_cast<ShardId>(index));
   });
 }
@@ -37,6 +47,20 @@ ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> 
 std::optional<uint64_t> ClusterReader::get_start_clock() const {
   const std::lock_guard lock(mutex_);
   return started_shard_count_ == first_shard_count_ ? std::optional(start_clock_) : std::nullopt;
+}
+
+bool ClusterReader::take_start_progress() {
+  const bool has_archive_progress = archive_.take_progress();
+  const std::lock_guard lock(mutex_);
+  return std::exchange(has_start_progress_, false) || has_archive_progress;
+}
+
+bool ClusterReader::wait_for_start(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  const auto has_started = [this] { return started_shard_count_ == first_shard_count_; };
+  update_added_.wait_for(lock, timeout, [&] { return has_started() || error_; });
+  if (error_) std::rethrow_exception(error_);
+  return has_started();
 }
 
 FeedStep ClusterReader::take_step(Duration timeout) {
@@ -48,11 +72,16 @@ FeedStep ClusterReader::take_step(Duration timeout) {
   return {.resolved_clock = assembler_.get_resolved_clock()};
 }
 
+void ClusterReader::add_shard(std::optional<uint64_t> after_clock) {
+  const size_t window_bytes = std::max(limits_.max_transaction_bytes / first_shard_count_, kMinWindowBytes);
+  shards_.push_back({ShardLog(sources_, archive_, static_cast<ShardId>(shards_.size())), after_clock,
+                     ReadAheadWindow(window_bytes)});
+}
+
 void ClusterReader::add_children() {
   if (started_shard_count_ < first_shard_count_) return;
   while (assembler_.lacks_shard() && shards_.size() < sources_.client.get_shard_count()) {
-    shards_.push_back({ShardLog(sources_, static_cast<ShardId>(shards_.size())),
-                       std::max(start_clock_, assembler_.get_resolved_clock())});
+    add_shard(std::max(start_clock_, assembler_.get_resolved_clock()));
     assembler_.add_shard();
     loop_.value().extend_tasks(shards_.size());
   }
@@ -69,8 +98,11 @@ Duration ClusterReader::run_task(ShardId shard_id) {
   } catch (const std::runtime_error& error) {
     const Time now = read_monotonic_clock();
     if (!shard.first_failure_time) shard.first_failure_time = now;
+    // The retries of a search would count as its progress.
+    const bool is_searching = !shard.decoder && shard.after_clock && shard_id < first_shard_count_;
     // Epochs remain if their decoding has failed.
-    const bool is_permanent = dynamic_cast<const LogGapError*>(&error) != nullptr || !shard.epochs.empty();
+    const bool is_permanent =
+        dynamic_cast<const LogGapError*>(&error) != nullptr || is_searching || !shard.epochs.empty();
     if (!is_permanent && now < *shard.first_failure_time + kFailureTimeout) return kRetryDelay;
     lock.lock();
     if (!error_) error_ = std::current_exception();
@@ -79,11 +111,20 @@ Duration ClusterReader::run_task(ShardId shard_id) {
   }
 }
 
-bool ClusterReader::must_pause(const Shard& shard) const {
+void ClusterReader::drop_excess_epochs(Shard& shard) const {
+  if (shard.epochs.size() <= 1) return;
+  for (const size_t max_bytes = limits_.get_max_epoch_bytes();
+       shard.epochs.size() > 1 && shard.epoch_bytes > max_bytes; shard.epochs.pop_back())
+    shard.epoch_bytes -= shard.epochs.back().payload->size();
+}
+
+bool ClusterReader::must_pause(Shard& shard) const {
   const std::lock_guard lock(mutex_);
   const uint64_t step_clock = std::max(assembler_.get_resolved_clock(), start_clock_);
-  return error_ || (assembler_.get_memory_bytes() > max_bytes_ && shard.resolved_clock > step_clock &&
-                    shard.logged_clock > step_clock + kMinReadAhead);
+  shard.window.release_epochs(step_clock);
+  // A shard that holds back the next step never pauses.
+  return error_ || (assembler_.get_memory_bytes() > limits_.max_transaction_bytes && shard.window.is_full() &&
+                    shard.resolved_clock > step_clock);
 }
 
 void ClusterReader::start_shard(ShardId shard_id, Shard& shard) {
@@ -94,15 +135,21 @@ void ClusterReader::start_shard(ShardId shard_id, Shard& shard) {
   if (shard_id >= first_shard_count_) return;
   const std::lock_guard lock(mutex_);
   start_clock_ = std::max(start_clock_, after_clock);
-  ++started_shard_count_;
+  has_start_progress_ = true;
+  if (++started_shard_count_ == first_shard_count_) update_added_.notify_all();
 }
 
 Duration ClusterReader::advance_shard(ShardId shard_id, Shard& shard) {
+  drop_excess_epochs(shard);
   if (must_pause(shard)) return kPauseDelay;
   if (!shard.decoder) start_shard(shard_id, shard);
-  if (shard.epochs.empty())
-    std::ranges::move(shard.log.read_epochs(shard.decoder->get_last_epoch()),
-                      std::back_inserter(shard.epochs));
+  if (shard.epochs.empty()) {
+    for (Epoch& epoch : shard.log.read_epochs(shard.decoder->get_last_epoch())) {
+      shard.epoch_bytes += epoch.payload->size();
+      shard.epochs.push_back(std::move(epoch));
+    }
+    drop_excess_epochs(shard);
+  }
   if (!shard.epochs.empty()) {
     decode_epochs(shard_id, shard);
     if (!shard.log.is_at_end(shard.decoder->get_last_epoch().index)) return Duration(0);
@@ -111,15 +158,18 @@ Duration ClusterReader::advance_shard(ShardId shard_id, Shard& shard) {
 }
 
 void ClusterReader::decode_epochs(ShardId shard_id, Shard& shard) {
-  std::vector<Epoch> epochs;
-  for (size_t byte_count = 0; epochs.size() < shard.epochs.size() && byte_count < kMaxDecodedBytes;)
-    byte_count += epochs.emplace_back(shard.epochs[epochs.size()]).payload->size();
+  ShardDecoder& decoder = shard.decoder.value();
   std::unique_lock decoding_lock(decoding_mutexes_[shard_id % decoding_mutexes_.size()]);
-  ShardUpdate update = shard.decoder.value().decode_epochs(epochs);
+  ShardUpdate update =
+      decoder.decode_epochs(shard.epochs, std::min(kMaxDecodedBytes, shard.window.get_max_bytes()));
   decoding_lock.unlock();
-  shard.epochs.erase(shard.epochs.begin(), shard.epochs.begin() + std::ssize(epochs));
+  const auto remaining_epochs =
+      std::ranges::upper_bound(shard.epochs, decoder.get_last_epoch().index, {}, &Epoch::index);
+  for (const Epoch& epoch : std::span(shard.epochs.begin(), remaining_epochs))
+    shard.epoch_bytes -= epoch.payload->size();
+  shard.epochs.erase(shard.epochs.begin(), remaining_epochs);
   shard.resolved_clock = update.resolved_clock;
-  shard.logged_clock = update.logged_clock;
+  shard.window.add_epochs(update.logged_clock, update.byte_count);
   const std::lock_guard lock(mutex_);
   assembler_.add_update(shard_id, std::move(update));
   if (!std::exchange(has_update_, true)) update_added_.notify_all();

@@ -4,23 +4,37 @@
 #include <deque>
 
 #include "archive/feed/assembler.h"
+#include "archive/feed/read_ahead_window.h"
 #include "archive/feed/shard_decoder.h"
 #include "archive/feed/shard_log.h"
 #include "archive/tasks.h"
 
 namespace tideline::archive {
 
+struct ReaderLimits {
+  size_t max_thread_count = 0;
+  // Once the transactions that take_step has not returned in order have this size, each shard that has more
+  // than an equal share of it pauses.
+  size_t max_transaction_bytes = 0;
+  // Returns the current limit for the undecoded epochs of one shard. Further ones are read again later.
+  std::function<size_t()> get_max_epoch_bytes;
+};
+
 // Thread-safe.
 class ClusterReader {
  public:
-  // It reads the transactions above `after_clock`, or without that, from the shards' current states on. It
-  // pauses once it holds `max_bytes` and a second of transactions that take_step has not returned in order.
-  ClusterReader(const LogSources& sources, std::optional<uint64_t> after_clock, size_t max_bytes);
+  // It reads the transactions above `after_clock`, or without that, from the shards' current states on.
+  ClusterReader(const LogSources& sources, std::optional<uint64_t> after_clock, ReaderLimits limits);
+  ~ClusterReader() { archive_.cancel_requests(); }
 
   // Returns the clock above which the steps have every transaction, once all shards have been reached.
   std::optional<uint64_t> get_start_clock() const;
-  // Waits up to `timeout` for news, so the step may be empty. Throws if a shard has a gap, or has been
-  // unreadable for some seconds.
+  // Returns true if a shard has started, or a request to the archive has succeeded, since the last call.
+  bool take_start_progress();
+  // Waits up to `timeout` for all shards to start, and returns false if they have not. Throws like take_step.
+  bool wait_for_start(Duration timeout);
+  // Waits up to `timeout` for news, so the step may be empty. Throws if a shard has a gap, cannot find
+  // `after_clock`, or has been unreadable for some seconds.
   FeedStep take_step(Duration timeout);
 
  private:
@@ -28,14 +42,16 @@ class ClusterReader {
     ShardLog log;
     // It reads the transactions above this clock, or without that, from its current state on.
     std::optional<uint64_t> after_clock;
+    ReadAheadWindow window;
     std::optional<ShardDecoder> decoder;
     // Epochs that have been read but not decoded.
-    std::deque<Epoch> epochs;
+    std::vector<Epoch> epochs;
+    size_t epoch_bytes = 0;
     std::optional<Time> first_failure_time;
     uint64_t resolved_clock = 0;
-    uint64_t logged_clock = 0;
   };
 
+  void add_shard(std::optional<uint64_t> after_clock);
   // Adds the children of splits that the logs have had, once the topology has them. Needs mutex_.
   void add_children();
   // These return the delay before the shard's next task.
@@ -43,12 +59,14 @@ class ClusterReader {
   Duration advance_shard(ShardId shard_id, Shard& shard);
   void start_shard(ShardId shard_id, Shard& shard);
   void decode_epochs(ShardId shard_id, Shard& shard);
-  bool must_pause(const Shard& shard) const;
+  void drop_excess_epochs(Shard& shard) const;
+  bool must_pause(Shard& shard) const;
 
   const LogSources sources_;
   // Without the children that are added later.
   const size_t first_shard_count_;
-  const size_t max_bytes_;
+  const ReaderLimits limits_;
+  ArchiveReader archive_;
   // Its size needs mutex_. Each element is used only by its task.
   std::deque<Shard> shards_;
   // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.
@@ -58,6 +76,7 @@ class ClusterReader {
   Assembler assembler_;
   bool has_update_ = false;
   size_t started_shard_count_ = 0;
+  bool has_start_progress_ = false;
   uint64_t start_clock_ = 0;
   std::exception_ptr error_;
   std::optional<TaskLoop> loop_;

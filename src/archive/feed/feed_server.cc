@@ -37,7 +37,7 @@ absl::Status FeedAccess::reload_rules(const AccessRules& rules) {
 }
 
 FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess& access, uint16_t port)
-    : service_({client, archive, get_node_config(*client.get_config(), access).site}, access.authorizer) {
+    : service_(client, archive, get_node_config(*client.get_config(), access).site, access.authorizer) {
   const Endpoint endpoint = get_node_config(*client.get_config(), access).client;
   // A proxy at the advertised address of a local cluster forwards only the node's own port.
   const bool is_local = port == 0 && endpoint.listen.is_loopback() && endpoint.advertised.is_loopback();

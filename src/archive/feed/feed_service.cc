@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <future>
+
 #include "archive/archive_error.h"
 #include "archive/feed/batch_builder.h"
 #include "archive/feed/start_clock.h"
@@ -21,8 +23,10 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(30);
 constexpr Duration kLiveStallTimeout = std::chrono::seconds(10);
 // A stream that is behind loses its partial reads when it ends.
 constexpr Duration kCatchUpStallTimeout = std::chrono::seconds(45);
-constexpr int kMaxLaggingStreamCount = 16;
-constexpr size_t kMaxReadAheadBytes = size_t{32} << 20;
+// A batch restarts the consumer's timeout and gives it a cursor, so a search that fails early sends none.
+constexpr Duration kFirstHeartbeatDelay = std::chrono::seconds(2);
+// The cursor of the heartbeats before the oldest instant of the archive is known. It stands for that instant.
+constexpr uint64_t kOldestClock = 0;
 constexpr uint32_t kMaxConsumerCount = 4096;
 
 // Ends a stream with `code`.
@@ -56,24 +60,19 @@ class FeedService::Stream {
     const std::optional<uint64_t> end_clock = decode_cursor("end_cursor", request_.end_cursor());
     live_feed_ = service_.acquire_live_feed();
     builder_.emplace(request_, access_.permissions.get(), token_codec_,
-                     start_clock ? *start_clock : find_start_clock(),
+                     start_clock              ? *start_clock
+                     : request_.from_oldest() ? kOldestClock
+                                              : compute_start_clock(request_, read_present_clock()),
                      end_clock                  ? *end_clock
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
                      [this](const v1::FeedBatch& batch) { send_batch(batch); });
-    // A batch restarts the consumer's timeout and gives it a cursor, so a stream that needs an unreadable or
-    // missing part of the archive must fail before it.
-    const uint64_t cursor_clock = builder_->get_cursor_clock();
-    if ((start_clock || !request_.from_oldest()) && !builder_->has_reached_end() &&
-        !live_feed_->find_first_step(cursor_clock, kWaitInterval)) {
-      run_in_parallel(service_.sources_.client.get_shard_count(), kRequestThreadCount, [&](size_t shard) {
-        ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_state(cursor_clock);
-      });
-    }
-    builder_->flush_batch();
+    if (builder_->get_cursor_clock() == kOldestClock)
+      builder_->add_step({.resolved_clock = find_oldest_clock()}, /*is_ordered=*/true);
     while (!builder_->has_reached_end()) {
       if (const std::optional<uint64_t> number =
               live_feed_->find_first_step(builder_->get_cursor_clock(), kWaitInterval)) {
+        send_first_batch();
         follow_live_feed(*number);
       } else {
         catch_up();
@@ -102,15 +101,37 @@ class FeedService::Stream {
                       fmt::format("{}: {}", field_name, std::string(clock.status().message())));
   }
 
-  uint64_t read_present_clock() const { return service_.sources_.client.read_fresh_clock(kStartTimeout); }
+  uint64_t read_present_clock() const { return service_.clock_reader_.read_clock(); }
 
-  uint64_t find_start_clock() const {
-    if (!request_.from_oldest()) return compute_start_clock(request_, read_present_clock());
-    std::vector<uint64_t> clocks(service_.sources_.client.get_shard_count());
-    run_in_parallel(clocks.size(), kRequestThreadCount, [&](size_t shard) {
-      clocks[shard] = ShardLog(service_.sources_, static_cast<ShardId>(shard)).find_oldest_clock();
+  uint64_t find_oldest_clock() {
+    ArchiveReader archive(service_.archive_);
+    std::future<uint64_t> clock = std::async(std::launch::async, [&] {
+      std::vector<uint64_t> clocks(service_.sources_.client.get_shard_count());
+      run_in_parallel(clocks.size(), kMaxReaderThreadCount, [&](size_t shard) {
+        clocks[shard] = ShardLog(service_.sources_, archive, static_cast<ShardId>(shard)).find_oldest_clock();
+      });
+      return std::ranges::max(clocks);
     });
-    return std::ranges::max(clocks);
+    const absl::Cleanup cancel_requests = [&] { archive.cancel_requests(); };
+    while (clock.wait_for(kWaitInterval) != std::future_status::ready) report_search(archive.take_progress());
+    return clock.get();
+  }
+
+  // A search that is stuck is silent, so that the consumer moves to another archiver.
+  void report_search(bool has_progress) {
+    check_cancellation();
+    if (has_progress && read_monotonic_clock() >= std::max(start_time_ + kFirstHeartbeatDelay,
+                                                           last_send_time_ + kHeartbeatInterval))
+      builder_->flush_batch();
+  }
+
+  void check_cancellation() const {
+    if (context_.IsCancelled()) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
+  }
+
+  // It is empty, so that it also passes a slow link before the consumer's timeout.
+  void send_first_batch() {
+    if (last_send_time_ == Time::min()) builder_->flush_batch();
   }
 
   void send_batch(const v1::FeedBatch& batch) {
@@ -124,7 +145,7 @@ class FeedService::Stream {
   }
 
   void add_step(const FeedStep& step, bool is_ordered, Duration stall_timeout) {
-    if (context_.IsCancelled()) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
+    check_cancellation();
     const bool has_progress = step.resolved_clock > resolved_clock_ || (!is_ordered && !step.whole.empty());
     resolved_clock_ = std::max(resolved_clock_, step.resolved_clock);
     if (!has_progress && read_monotonic_clock() >= progress_time_ + stall_timeout)
@@ -152,21 +173,35 @@ class FeedService::Stream {
     }
   }
 
+  // Divides the limits between the streams that are behind, of which this is one.
+  ReaderLimits make_reader_limits() const {
+    const auto count_streams = [this]() -> size_t {
+      return std::min(service_.lagging_stream_count_.load(), kMaxLaggingStreamCount);
+    };
+    return {std::clamp(ArchiveReader::kMaxRequestCount / count_streams(), kMinReaderThreadCount,
+                       kMaxReaderThreadCount),
+            kMaxLaggingTransactionBytes, [=, this] {
+              return kMaxLaggingEpochBytes / count_streams() / service_.sources_.client.get_shard_count();
+            }};
+  }
+
   // Returns at the end of the stream, or once the live feed has all further transactions. It sends in order,
   // so that the live feed repeats none.
   void catch_up() {
     const absl::Cleanup decrement_count = [this] { --service_.lagging_stream_count_; };
     if (++service_.lagging_stream_count_ > kMaxLaggingStreamCount) {
+      // The consumer then waits for its turn without a timeout.
+      send_first_batch();
       throw StreamError(
           grpc::RESOURCE_EXHAUSTED,
           fmt::format("the archiver has its limit of {} streams that are behind", kMaxLaggingStreamCount));
     }
-    ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), kMaxReadAheadBytes);
+    ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), make_reader_limits());
+    while (!reader.wait_for_start(kWaitInterval)) report_search(reader.take_start_progress());
+    send_first_batch();
     reset_progress();
     while (!builder_->has_reached_end() &&
            !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0))) {
-      // The search for the cursor is no stall.
-      if (!reader.get_start_clock()) reset_progress();
       add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true, kCatchUpStallTimeout);
     }
   }
@@ -179,11 +214,18 @@ class FeedService::Stream {
   const CallerAccess access_;
   std::shared_ptr<const LiveFeed> live_feed_;
   std::optional<BatchBuilder> builder_;
-  Time last_send_time_;
+  const Time start_time_ = read_monotonic_clock();
+  // Time::min() before the first batch.
+  Time last_send_time_ = Time::min();
   // The highest of the current reader's steps, and when a step last brought anything new.
   uint64_t resolved_clock_ = 0;
   Time progress_time_;
 };
+
+FeedService::FeedService(ReplicaClient& client, const Archive& archive, SiteId site, Authorizer& authorizer)
+    : archive_(archive), sources_{client, archive_, site}, authorizer_(authorizer), clock_reader_([&client] {
+        return client.read_fresh_clock(kStartTimeout);
+      }) {}
 
 grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
                                    grpc::ServerWriter<v1::FeedBatch>* writer) {
@@ -212,6 +254,7 @@ std::shared_ptr<const LiveFeed> FeedService::acquire_live_feed() {
 }
 
 void FeedService::release_idle_feed() {
+  if (lagging_stream_count_ == 0) archive_.cache.clear_entries();
   std::shared_ptr<const LiveFeed> idle_feed;
   const std::lock_guard lock(mutex_);
   if (live_feed_.use_count() > 1) last_use_time_ = read_monotonic_clock();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/feed/live_feed.h"
+#include "archive/feed/shared_clock_reader.h"
 #include "server/frontend/authorization.h"
 #include "tideline/v1/feed.grpc.pb.h"
 
@@ -12,12 +13,13 @@ class FeedService final : public v1::Feed::Service {
  public:
   static constexpr int kMaxStreamCount = 256;
 
-  FeedService(const LogSources& sources, Authorizer& authorizer)
-      : sources_(sources), authorizer_(authorizer) {}
+  // It prefers the replicas at `site`.
+  FeedService(ReplicaClient& client, const Archive& archive, SiteId site, Authorizer& authorizer);
 
   grpc::Status ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
                         grpc::ServerWriter<v1::FeedBatch>* writer) override;
-  // Ends the LiveFeed if no stream has used it for a while, so that a feed without consumers costs nothing.
+  // Ends the LiveFeed and clears the cache if no stream uses them, so that a feed without consumers costs
+  // nothing.
   void release_idle_feed();
 
  private:
@@ -25,8 +27,10 @@ class FeedService final : public v1::Feed::Service {
 
   std::shared_ptr<const LiveFeed> acquire_live_feed();
 
+  SharedArchive archive_;
   const LogSources sources_;
   Authorizer& authorizer_;
+  SharedClockReader clock_reader_;
   std::atomic<int> lagging_stream_count_ = 0;
   std::mutex mutex_;
   std::shared_ptr<const LiveFeed> live_feed_;

@@ -5,9 +5,6 @@
 namespace tideline::archive {
 namespace {
 
-// For the transactions that wait for a late shard.
-constexpr size_t kMaxUnresolvedBytes = size_t{512} << 20;
-constexpr size_t kMaxStepBytes = size_t{256} << 20;
 constexpr size_t kMaxStepCount = 4096;
 // A step visits every unresolved transaction, so it covers the updates of this period.
 constexpr Duration kStepInterval = std::chrono::milliseconds(10);
@@ -16,7 +13,8 @@ constexpr Duration kStopPollInterval = std::chrono::milliseconds(100);
 }  // namespace
 
 LiveFeed::LiveFeed(const LogSources& sources)
-    : reader_(sources, std::nullopt, kMaxUnresolvedBytes),
+    : reader_(sources, std::nullopt,
+              {kMaxReaderThreadCount, kMaxLiveUnresolvedBytes, [] { return kMaxLiveEpochBytes; }}),
       thread_([this](const std::stop_token& stop_token) { run_thread(stop_token); }) {}
 
 void LiveFeed::run_thread(const std::stop_token& stop_token) {
@@ -39,7 +37,7 @@ void LiveFeed::add_step(FeedStep step) {
   if (step.whole.empty() && !steps_.empty() && steps_.back()->resolved_clock == step.resolved_clock) return;
   memory_bytes_ += step.memory_bytes;
   steps_.push_back(std::make_shared<const FeedStep>(std::move(step)));
-  while (steps_.size() > 1 && (memory_bytes_ > kMaxStepBytes || steps_.size() > kMaxStepCount)) {
+  while (steps_.size() > 1 && (memory_bytes_ > kMaxLiveStepBytes || steps_.size() > kMaxStepCount)) {
     const FeedStep& removed_step = *removed_steps.emplace_back(std::move(steps_.front()));
     steps_.pop_front();
     ++first_step_number_;

@@ -31,11 +31,18 @@ class OpenPartCollector final : public OpenRecordVisitor {
 
 }  // namespace
 
-ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs) {
-  const auto write_row = [this](const RowKey& key, const Value& value, const RowVersion& version) {
-    if (current_part_ != nullptr) add_row(key, value, version);
+ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs, size_t max_bytes) {
+  size_t byte_count = 0;
+  const auto write_row = [&](const RowKey& key, const Value& value, const RowVersion& version) {
+    if (current_part_ == nullptr) return;
+    byte_count -= current_part_->transaction.changes.capacity();
+    add_row(key, value, version);
+    byte_count += current_part_->transaction.changes.capacity();
   };
-  for (const Epoch& epoch : epochs) cursor_.apply_epoch(epoch, write_row, this);
+  for (auto epoch = epochs.begin(); epoch != epochs.end() && byte_count < max_bytes; ++epoch) {
+    byte_count += epoch->payload->size();
+    cursor_.apply_epoch(*epoch, write_row, this);
+  }
 
   PartTable open_parts;
   open_parts.reserve(parts_.size());
@@ -43,7 +50,9 @@ ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs) {
   if (!parts_.empty() && !cursor_.get_state().visit_open_records(collector))
     throw_error("an open record of epoch {} is malformed", get_last_epoch().index);
   resolved_clock_ = std::max(resolved_clock_, cursor_.compute_resolved_clock());
-  ShardUpdate update{.resolved_clock = resolved_clock_, .logged_clock = cursor_.get_logged_clock()};
+  ShardUpdate update{.resolved_clock = resolved_clock_,
+                     .logged_clock = cursor_.get_logged_clock(),
+                     .byte_count = byte_count};
   for (const SplitRecord& split : cursor_.get_ownership().splits)
     update.split_clocks.emplace_back(split.child, split.clock);
   update.parts.reserve(parts_.size());

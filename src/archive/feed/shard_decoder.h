@@ -17,8 +17,9 @@ class ShardDecoder final : private TransactionObserver {
       : cursor_(std::move(cursor)), after_clock_(after_clock) {}
 
   const EpochIdentity& get_last_epoch() const { return cursor_.get_last_epoch(); }
-  // The decoder is unusable if this throws.
-  ShardUpdate decode_epochs(std::span<const Epoch> epochs);
+  // Stops after the epoch with which the update's byte_count reaches `max_bytes`. The decoder is unusable if
+  // this throws.
+  ShardUpdate decode_epochs(std::span<const Epoch> epochs, size_t max_bytes = SIZE_MAX);
 
  private:
   void begin_rows(const Verdict& verdict) override { current_part_ = find_part(verdict); }

@@ -4,50 +4,50 @@
 
 #include "archive/archive_error.h"
 #include "archive/clock_text.h"
+#include "archive/feed/log_search.h"
 #include "archive/log/archive_source.h"
 #include "protocol/split/child_checkpoint.h"
 
 namespace tideline::archive {
 namespace {
 
-// The first search for a start lists the objects of this many epochs, and each further one 16 times as many.
-constexpr EpochIndex kFirstSearchDistance = 4096;
+// Objects are listed by their last epochs and may overlap, so the one with an epoch need not be listed first.
+constexpr size_t kPageSize = 64;
+constexpr size_t kMaxOverlapCount = 1000;
 // A reader that is this many epochs behind tries the archive, which spares the disks of the nodes.
 constexpr EpochIndex kArchiveLag = 8192;
 
 }  // namespace
 
-ShardLog::ShardLog(const LogSources& sources, ShardId shard)
-    : archive_(sources.archive),
+ShardLog::ShardLog(const LogSources& sources, ArchiveReader& archive, ShardId shard)
+    : archive_(archive),
       shard_(shard),
       replicas_(sources.client, shard, [site = sources.site](const ClusterConfig& config, NodeId node) {
         return config.nodes[node].site == site;
       }) {}
 
 LogCursor ShardLog::read_start(const LogName& name) const {
-  return {name.first_index - 1, archive_.read_log(name).metadata};
+  return {name.first_index - 1, archive_.read_log(name)->metadata};
 }
 
 LogCursor ShardLog::find_state(uint64_t clock) {
-  LogCursor current_state = read_current_state();
+  LogCursor current_state = replicas_.read_nearest_state();
+  if (current_state.get_logged_clock() <= clock) current_state = read_current_state();
   if (current_state.get_logged_clock() <= clock) return current_state;
   reads_archive_ = true;
   if (std::optional<LogCursor> first_state = replicas_.read_first_state();
       first_state && clock <= first_state->get_logged_clock())
     return *std::move(first_state);
-  const EpochIndex end_index = current_state.get_last_epoch().index;
-  for (EpochIndex distance = kFirstSearchDistance;; distance *= 16) {
-    logs_ = archive_.list_logs(shard_, end_index - std::min(end_index, distance));
-    // The start of the first object that resolves a higher clock is usually early enough.
-    const auto later_log =
-        std::ranges::find_if(logs_, [&](const LogName& log) { return log.resolved_clock > clock; });
-    const auto candidates_end = later_log == logs_.end() ? later_log : later_log + 1;
-    for (auto log = std::reverse_iterator(candidates_end); log != logs_.rend(); ++log) {
-      if (LogCursor state = read_start(*log); state.get_logged_clock() <= clock) return state;
-    }
-    if (distance >= end_index) break;
-  }
-  // Objects of several archivers overlap, so the one that starts first may end after `later_log`.
+  std::optional<LogCursor> state;
+  const auto list_logs = [this](EpochIndex min_last_index, size_t max_count) {
+    return logs_ = archive_.list_logs(shard_, min_last_index, max_count);
+  };
+  const auto read_start_clock = [&](const LogName& name) {
+    return state.emplace(read_start(name)).get_logged_clock();
+  };
+  if (find_start_log(clock, {current_state.get_last_epoch().index, current_state.get_logged_clock()},
+                     archive_.list_bases(shard_), list_logs, read_start_clock))
+    return std::move(state).value();
   LogCursor oldest_state = read_oldest_state();
   const uint64_t oldest_clock = oldest_state.get_logged_clock();
   if (oldest_clock <= clock) return oldest_state;
@@ -62,18 +62,23 @@ uint64_t ShardLog::find_oldest_clock() {
 }
 
 LogCursor ShardLog::read_oldest_state() const {
-  const std::vector<LogName> logs = archive_.list_logs(shard_);
+  const std::vector<LogName> logs = archive_.list_logs(shard_, 0, kPageSize);
   if (logs.empty()) throw_error<UnavailableError>("the archive has no log of shard {} yet", shard_);
   return read_start(std::ranges::min(logs, {}, &LogName::first_index));
 }
 
 std::vector<Epoch> ShardLog::read_archived_epochs(const EpochIdentity& after) {
-  const bool is_listed = std::ranges::any_of(logs_, [&](const LogName& log) {
-    return log.first_index <= after.index + 1 && log.last_index > after.index;
-  });
-  if (!is_listed) logs_ = archive_.list_logs(shard_, after.index + 1);
+  const auto is_listed = [&] {
+    return std::ranges::any_of(logs_, [&](const LogName& log) {
+      return log.first_index <= after.index + 1 && log.last_index > after.index;
+    });
+  };
+  if (!is_listed()) logs_ = archive_.list_logs(shard_, after.index + 1, kPageSize);
+  if (!is_listed() && logs_.size() == kPageSize)
+    logs_ = archive_.list_logs(shard_, after.index + 1, kMaxOverlapCount);
   try {
-    return ArchiveSource(archive_, logs_).read_epochs(after);
+    return ArchiveSource([this](const LogName& name) { return *archive_.read_log(name); }, logs_)
+        .read_epochs(after);
   } catch (const DamagedObjectError&) {
     // A prune may have removed the object.
     logs_.clear();

@@ -2,7 +2,7 @@
 // the replicas.
 #pragma once
 
-#include "archive/format/archive.h"
+#include "archive/feed/archive_reader.h"
 #include "archive/log/replica_source.h"
 
 namespace tideline::archive {
@@ -10,7 +10,7 @@ namespace tideline::archive {
 // Where an archiver finds epochs.
 struct LogSources {
   ReplicaClient& client;
-  const Archive& archive;
+  SharedArchive& archive;
   // Its replicas are preferred.
   SiteId site = 0;
 };
@@ -18,7 +18,8 @@ struct LogSources {
 // Methods throw LogGapError if the epochs that they need are gone for good.
 class ShardLog final : public EpochSource {
  public:
-  ShardLog(const LogSources& sources, ShardId shard);
+  // `archive` reads sources.archive.
+  ShardLog(const LogSources& sources, ArchiveReader& archive, ShardId shard);
 
   LogCursor read_current_state() { return replicas_.read_current_state(); }
   // Returns a state that all rows above `clock` follow: its logged clock is at most that, or it is the first.
@@ -35,10 +36,10 @@ class ShardLog final : public EpochSource {
   LogCursor read_oldest_state() const;
   LogCursor read_start(const LogName& name) const;
 
-  const Archive& archive_;
+  ArchiveReader& archive_;
   const ShardId shard_;
   ReplicaSource replicas_;
-  // The end of the archive's list of this shard's logs, as of some time.
+  // A page of the archive's list of this shard's logs, as of some time.
   std::vector<LogName> logs_;
   bool reads_archive_ = false;
 };

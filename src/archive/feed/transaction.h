@@ -51,6 +51,8 @@ struct ShardUpdate {
   // Nor of any transaction with this clock or a lower one.
   uint64_t resolved_clock = 0;
   uint64_t logged_clock = 0;
+  // Of the epochs and of their changes, which can be far larger, because epochs are compressed.
+  size_t byte_count = 0;
   // The clock of each split so far, by its child.
   std::vector<std::pair<ShardId, uint64_t>> split_clocks;
 };

@@ -21,6 +21,7 @@ std::vector<Name> parse_names(const std::vector<ObjectInfo>& objects) {
       name->modification_time = object.modification_time;
       name->is_unreadable = object.is_offline;
     }
+    if constexpr (std::is_same_v<Name, LogName>) name->size = object.size;
     names.push_back(*name);
   }
   return names;
@@ -117,10 +118,20 @@ void Archive::write_payload(const std::string& name, std::string payload) {
   written_bytes_ += bytes.size();
 }
 
-std::vector<LogName> Archive::list_logs(ShardId shard, EpochIndex min_last_index) const {
+std::vector<LogName> Archive::list_logs(ShardId shard, EpochIndex min_last_index, size_t max_count) const {
   // No first_index is 0, so this name precedes all others with that last_index.
-  const std::string start_after = LogName{shard, 0, min_last_index}.format_name();
-  return parse_names<LogName>(get_store().list_objects(format_shard_prefix(kLogPrefix, shard), start_after));
+  std::string start_after = LogName{shard, 0, min_last_index}.format_name();
+  std::vector<LogName> logs;
+  // Foreign objects must not make a list look complete.
+  while (logs.size() < max_count) {
+    const size_t count = max_count - logs.size();
+    const std::vector<ObjectInfo> objects =
+        get_store().list_objects(format_shard_prefix(kLogPrefix, shard), start_after, count);
+    std::ranges::copy(parse_names<LogName>(objects), std::back_inserter(logs));
+    if (objects.size() < count) break;
+    start_after = objects.back().name;
+  }
+  return logs;
 }
 
 std::optional<LogName> Archive::find_last_log(ShardId shard) const {

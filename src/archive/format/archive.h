@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <bitset>
+#include <functional>
 #include <mutex>
 
 #include "archive/format/envelope.h"
@@ -16,6 +17,9 @@ struct ArchiveLocation {
   std::optional<EncryptionKey> key;
   StoreOptions store_options;
 };
+
+// Archive::list_logs for one shard.
+using LogLister = std::function<std::vector<LogName>(EpochIndex min_last_index, size_t max_count)>;
 
 // Thread-safe. A read throws DamagedObjectError unless the object exists, is intact and is of this cluster.
 class Archive {
@@ -41,8 +45,10 @@ class Archive {
   // Counts the writes of this instance.
   uint64_t get_written_bytes() const { return written_bytes_; }
 
-  // Returns the objects that end at or after `min_last_index`, ordered by last_index.
-  std::vector<LogName> list_logs(ShardId shard, EpochIndex min_last_index = 0) const;
+  // Returns the first `max_count` objects that end at or after `min_last_index`, ordered by last_index.
+  std::vector<LogName> list_logs(ShardId shard, EpochIndex min_last_index = 0,
+                                 size_t max_count = SIZE_MAX) const;
+  LogLister make_log_lister(ShardId shard) const { return std::bind_front(&Archive::list_logs, this, shard); }
   std::optional<LogName> find_last_log(ShardId shard) const;
   LogObject read_log(const LogName& name) const;
   void write_log(const LogObject& log);

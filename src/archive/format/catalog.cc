@@ -11,6 +11,9 @@
 namespace tideline::archive {
 namespace {
 
+// Lists wait for the store, and need little memory beside their results.
+constexpr size_t kListThreadCount = 64;
+
 std::vector<ClockInterval> intersect_intervals(const std::vector<ClockInterval>& left_intervals,
                                                const std::vector<ClockInterval>& right_intervals) {
   std::vector<ClockInterval> result;
@@ -63,6 +66,15 @@ std::vector<LogName> merge_logs(std::vector<LogName> logs) {
   return ranges;
 }
 
+ShardCatalog::ShardCatalog(std::vector<BaseName> bases, std::vector<LogName> logs,
+                           const std::vector<EpochRange>& skipped_ranges)
+    : bases(std::move(bases)), logs(std::move(logs)), has_skipped_logs(!skipped_ranges.empty()) {
+  std::vector<LogName> parts = this->logs;
+  for (const EpochRange& range : skipped_ranges)
+    parts.push_back({this->logs.front().shard, range.first_index, range.last_index});
+  log_ranges = merge_logs(std::move(parts));
+}
+
 uint64_t ShardCatalog::find_resolved_clock(const BaseName& base) const {
   if (base.is_unreadable) return 0;
   const auto range = std::ranges::upper_bound(log_ranges, base.index, {}, &LogName::last_index);
@@ -73,14 +85,19 @@ uint64_t ShardCatalog::find_first_resolved_clock() const {
   return find_resolved_clock({.index = kChildStart.index});
 }
 
-Catalog Catalog::from_archive(const Archive& archive) {
+Catalog Catalog::from_archive(const Archive& archive, const LogSummary& summary) {
   // A backup's clock is written after its other objects, so it is listed before them.
   Catalog catalog{.backup_clocks = archive.list_clocks(kBackupPrefix)};
   const size_t bucket_count = archive.get_shard_map().shard_count;
   catalog.shards.resize(archive.count_shards());
-  run_in_parallel(catalog.shards.size(), kRequestThreadCount, [&](size_t index) {
+  run_in_parallel(catalog.shards.size(), kListThreadCount, [&](size_t index) {
     const auto shard = static_cast<ShardId>(index);
-    catalog.shards[shard] = {archive.list_bases(shard), archive.list_logs(shard)};
+    std::vector<BaseName> bases = archive.list_bases(shard);
+    PartialLogList list =
+        shard < summary.size() && !bases.empty()
+            ? list_logs_partially(archive.make_log_lister(shard), summary[shard], bases.back().index)
+            : PartialLogList{archive.list_logs(shard)};
+    catalog.shards[shard] = {std::move(bases), std::move(list.logs), list.skipped_ranges};
   });
   // A split is written before the logs that have it, so it is listed after them.
   const std::vector<SplitName> splits = archive.list_splits();
@@ -90,6 +107,15 @@ Catalog Catalog::from_archive(const Archive& archive) {
     shard.origin = {.clock = UINT64_MAX};
   for (const SplitName& split : splits) catalog.shards[split.child].origin = split;
   return catalog;
+}
+
+LogSummary Catalog::make_log_summary() const {
+  LogSummary summary;
+  for (const ShardCatalog& shard : shards) {
+    std::vector<EpochRange>& ranges = summary.emplace_back();
+    for (const LogName& range : shard.log_ranges) ranges.push_back({range.first_index, range.last_index});
+  }
+  return summary;
 }
 
 std::optional<BaseName> Catalog::find_base(ShardId shard, uint64_t base_clock,

@@ -1,7 +1,7 @@
 // Derives from the names of an archive's objects which clocks it can restore.
 #pragma once
 
-#include "archive/format/archive.h"
+#include "archive/format/log_summary.h"
 #include "protocol/records/ownership.h"
 
 namespace tideline::archive {
@@ -21,8 +21,8 @@ std::vector<LogName> merge_logs(std::vector<LogName> logs);
 struct ShardCatalog {
   ShardCatalog() = default;
   // Both are in the order in which Archive lists them.
-  ShardCatalog(std::vector<BaseName> bases, std::vector<LogName> logs)
-      : bases(std::move(bases)), logs(std::move(logs)), log_ranges(merge_logs(this->logs)) {}
+  ShardCatalog(std::vector<BaseName> bases, std::vector<LogName> logs,
+               const std::vector<EpochRange>& skipped_ranges = {});
 
   // Returns the highest clock that the consecutive epochs after `base` resolve, or 0.
   uint64_t find_resolved_clock(const BaseName& base) const;
@@ -34,6 +34,8 @@ struct ShardCatalog {
   std::vector<BaseName> bases;
   std::vector<LogName> logs;
   std::vector<LogName> log_ranges;
+  // True if log_ranges has epochs whose objects are not in `logs`.
+  bool has_skipped_logs = false;
   // Of a child. Its clock is UINT64_MAX if the archive does not have that split yet.
   std::optional<SplitName> origin;
 };
@@ -45,7 +47,11 @@ struct RestoreSource {
 };
 
 struct Catalog {
-  static Catalog from_archive(const Archive& archive);
+  // With a `summary`, it skips most logs before each shard's last base. The result then tells what is
+  // restorable, but does not serve to read those logs.
+  static Catalog from_archive(const Archive& archive, const LogSummary& summary = {});
+
+  LogSummary make_log_summary() const;
 
   // Returns the clocks that every shard can restore, ascending and disjoint.
   std::vector<ClockInterval> list_restorable_intervals() const;

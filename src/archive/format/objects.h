@@ -12,6 +12,8 @@
 namespace tideline::archive {
 
 constexpr char kClusterName[] = "cluster";
+// See log_summary.h.
+constexpr char kSummaryName[] = "summary";
 constexpr char kLogPrefix[] = "log/";
 constexpr char kBasePrefix[] = "base/";
 constexpr char kSplitPrefix[] = "split/";
@@ -54,9 +56,10 @@ struct LogName {
   EpochIndex last_index = 0;
   // The shard's resolved clock after the last epoch.
   uint64_t resolved_clock = 0;
-  // These two are from the ObjectInfo of a list.
+  // These three are from the ObjectInfo of a list.
   Duration modification_time{0};
   bool is_unreadable = false;
+  uint64_t size = 0;
 };
 
 struct LogObject {

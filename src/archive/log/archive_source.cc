@@ -17,7 +17,7 @@ std::vector<Epoch> ArchiveSource::read_epochs(const EpochIdentity& after) {
   LogObject log;
   for (bool is_read = false; !is_read;) {
     try {
-      log = archive_.read_log(*name);
+      log = read_log_(*name);
       is_read = true;
     } catch (const DamagedObjectError&) {
       // Another archiver may have written the same epochs.

@@ -21,6 +21,18 @@ LogCursor ReplicaSource::read_current_state() {
   return {newest.applied_index, newest.metadata};
 }
 
+LogCursor ReplicaSource::read_nearest_state() {
+  std::vector<std::string> causes;
+  for (const NodeId node : list_nodes()) {
+    const absl::StatusOr<EpochBatch> batch = client_.read_epochs(node, shard_, std::nullopt);
+    if (!batch.ok()) causes.emplace_back(batch.status().message());
+    if (!batch.ok() || batch->applied_index == 0) continue;
+    applied_index_ = std::max(applied_index_, batch->applied_index);
+    return {batch->applied_index, batch->metadata};
+  }
+  throw_unavailable(causes);
+}
+
 std::optional<ShardId> ReplicaSource::find_parent() const {
   const std::shared_ptr<const Topology> topology = client_.get_topology();
   const ShardSplit* split = topology->splits.find_split(shard_);
@@ -30,9 +42,12 @@ std::optional<ShardId> ReplicaSource::find_parent() const {
 std::optional<LogCursor> ReplicaSource::read_first_state() {
   const std::optional<ShardId> parent = find_parent();
   if (!parent) return std::nullopt;
-  std::optional<LogCursor> cursor = ReplicaSource(client_, *parent)
-                                        .read_current_state()
-                                        .start_child_log(shard_, /*inherits_horizons=*/false);
+  ReplicaSource parent_source(client_, *parent, is_preferred_);
+  const auto start_log = [&](const LogCursor& state) {
+    return state.start_child_log(shard_, /*inherits_horizons=*/false);
+  };
+  std::optional<LogCursor> cursor = start_log(parent_source.read_nearest_state());
+  if (!cursor) cursor = start_log(parent_source.read_current_state());
   if (!cursor)
     throw_error<UnavailableError>("shard {} has not been split from shard {} yet", shard_, *parent);
   return cursor;

@@ -18,6 +18,8 @@ class ReplicaSource final : public EpochSource {
   EpochIndex get_applied_index() const { return applied_index_; }
   // Returns a cursor at the last applied epoch.
   LogCursor read_current_state();
+  // Returns the state of the first replica that answers, which may be behind.
+  LogCursor read_nearest_state();
   // Returns none unless the shard is the child of a split.
   std::optional<ShardId> find_parent() const;
   // Returns a cursor before the first epoch of a child, without its inherited horizons, or none for a bucket.

@@ -1,5 +1,7 @@
 #include "archive/maintenance/prune.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <set>
 #include <span>
@@ -89,11 +91,13 @@ class Pruner {
   }
 
   OldObjects find_old_objects() {
-    Catalog catalog = Catalog::from_archive(archive_);
+    Catalog catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
+    try_write_summary(catalog);
     std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
     if (intervals.empty()) return {};
-    const uint64_t cutoff_clock = find_cutoff_clock(catalog.shards[0].logs, intervals.back().last_clock,
-                                                    options_.keep_period, options_.now);
+    const uint64_t cutoff_clock =
+        find_cutoff_clock(catalog.shards[0].has_skipped_logs ? archive_.list_logs(0) : catalog.shards[0].logs,
+                          intervals.back().last_clock, options_.keep_period, options_.now);
     // An older base must stay in place of one that lacks a table.
     uint64_t oldest_clock = 0;
     do {
@@ -114,6 +118,12 @@ class Pruner {
       EpochIndex& index = oldest_indexes.try_emplace(base.shard, base.index).first->second;
       index = std::min(index, base.index);
     }
+    run_in_parallel(catalog.shards.size(), kRequestThreadCount, [&](size_t index) {
+      const auto shard = static_cast<ShardId>(index);
+      const auto oldest_index = oldest_indexes.find(shard);
+      if (catalog.shards[shard].has_skipped_logs && oldest_index != oldest_indexes.end())
+        catalog.shards[shard].logs = list_oldest_logs(archive_.make_log_lister(shard), oldest_index->second);
+    });
     for (const auto& [shard, oldest_index] : oldest_indexes) {
       const std::vector<BaseName>& bases = catalog.shards[shard].bases;
       const auto first_kept_base = std::ranges::lower_bound(bases, oldest_index, {}, &BaseName::index);
@@ -138,6 +148,18 @@ class Pruner {
       if (clock <= max_base_clock) objects.backups.push_back(format_clock_name(kBackupPrefix, clock));
     }
     return objects;
+  }
+
+  void try_write_summary(const Catalog& catalog) {
+    try {
+      if (std::ranges::any_of(catalog.shards, [](const ShardCatalog& shard) {
+            return shard.has_skipped_logs || shard.logs.size() > kSummaryPageSize;
+          }))
+        archive_.write_payload(kSummaryName, encode(catalog.make_log_summary()));
+    } catch (const std::runtime_error& error) {
+      // A full archive takes no object before others are deleted. The previous summary stays valid.
+      spdlog::warn("cannot write the object {:?}: {}", kSummaryName, error.what());
+    }
   }
 
   PurgeScope get_purged_scope(const BaseName& name) {

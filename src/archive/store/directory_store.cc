@@ -61,11 +61,11 @@ class DirectoryStore final : public ObjectStore {
     return access((directory_ / name).c_str(), R_OK) == 0;
   }
 
-  std::vector<ObjectInfo> list_objects(const std::string& prefix, const std::string& start_after) override {
+  std::vector<ObjectInfo> list_objects(const std::string& prefix, const std::string& start_after,
+                                       size_t max_count) override {
     std::vector<ObjectInfo> objects;
-    collect_objects(prefix, start_after, objects);
+    collect_objects(prefix, start_after, max_count, objects);
     check_volume();
-    std::ranges::sort(objects, {}, &ObjectInfo::name);
     return objects;
   }
 
@@ -123,14 +123,22 @@ class DirectoryStore final : public ObjectStore {
       throw std::system_error(errno, std::generic_category(), "cannot set the owner of " + path.string());
   }
 
-  void collect_objects(const std::string& prefix, const std::string& start_after,
+  // Appends objects in the order of their names, until there are `max_count`.
+  void collect_objects(const std::string& prefix, const std::string& start_after, size_t max_count,
                        std::vector<ObjectInfo>& objects) {
-    if ((prefix < start_after && !start_after.starts_with(prefix)) || !find_object(prefix)) return;
+    if (!find_object(prefix)) return;
+    std::vector<std::string> names;
     for (const auto& entry : std::filesystem::directory_iterator(directory_ / prefix)) {
-      const std::string name = prefix + entry.path().filename().string();
-      if (entry.is_directory()) {
-        collect_objects(name + "/", start_after, objects);
-      } else if (auto object = name > start_after ? find_object(name) : std::nullopt) {
+      std::string name = prefix + entry.path().filename().string() + (entry.is_directory() ? "/" : "");
+      if (name > start_after || (name.ends_with('/') && start_after.starts_with(name)))
+        names.push_back(std::move(name));
+    }
+    std::ranges::sort(names);
+    for (const std::string& name : names) {
+      if (objects.size() >= max_count) return;
+      if (name.ends_with('/')) {
+        collect_objects(name, start_after, max_count, objects);
+      } else if (std::optional<ObjectInfo> object = find_object(name)) {
         objects.push_back(std::move(*object));
       }
     }

@@ -44,10 +44,10 @@ class ObjectStore {
   virtual std::optional<ObjectInfo> find_object(const std::string& name) = 0;
   // Tries to read the start of the object.
   virtual bool is_readable(const std::string& name) = 0;
-  // Returns, in order, the objects whose names start with `prefix`, which ends in a slash, and are greater
-  // than `start_after`.
-  virtual std::vector<ObjectInfo> list_objects(const std::string& prefix,
-                                               const std::string& start_after = "") = 0;
+  // Returns, in order, the first `max_count` objects whose names start with `prefix`, which ends in a slash,
+  // and are greater than `start_after`.
+  virtual std::vector<ObjectInfo> list_objects(const std::string& prefix, const std::string& start_after = "",
+                                               size_t max_count = SIZE_MAX) = 0;
   // Removes all versions of the object, if it exists.
   virtual void remove_object(const std::string& name) = 0;
   // From now on, an absent volume must not pass for an empty store. It is recognized by the lack of the

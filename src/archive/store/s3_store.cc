@@ -59,8 +59,11 @@ class S3Store final : public ObjectStore {
     return true;
   }
 
-  std::vector<ObjectInfo> list_objects(const std::string& prefix, const std::string& start_after) override {
-    return list_keys(prefix, start_after, SIZE_MAX);
+  std::vector<ObjectInfo> list_objects(const std::string& prefix, const std::string& start_after,
+                                       size_t max_count) override {
+    std::vector<ObjectInfo> objects = list_keys(prefix, start_after, max_count);
+    if (objects.size() > max_count) objects.resize(max_count);
+    return objects;
   }
 
   void remove_object(const std::string& name) override {

@@ -89,6 +89,8 @@ void configure_process_allocator(uint64_t memory_budget_bytes) {
   huge_page_region = huge_page_heap->get_region();
 }
 
+void collect_thread_memory() { mi_collect(/*force=*/false); }
+
 void prefer_huge_pages() { thread_huge_page_heap = huge_page_heap; }
 
 }  // namespace tideline
@@ -111,6 +113,7 @@ void operator delete(void* block, size_t /*size*/, std::align_val_t /*alignment*
 #else
 
 void tideline::configure_process_allocator(uint64_t /*memory_budget_bytes*/) {}
+void tideline::collect_thread_memory() {}
 void tideline::prefer_huge_pages() {}
 
 #endif

@@ -10,6 +10,10 @@ namespace tideline {
 // It does nothing in a build with a sanitizer.
 void configure_process_allocator(uint64_t memory_budget_bytes);
 
+// Releases the blocks that the calling thread has allocated and other threads have freed. Otherwise they stay
+// resident until it allocates blocks of their size again.
+void collect_thread_memory();
+
 // Makes the calling thread allocate from the HugePageHeap, if the budget has one.
 void prefer_huge_pages();
 

@@ -1,0 +1,38 @@
+# The feed in a week of archive, with sixteen consumers behind
+
+## Problem
+
+Bugs [234](../bugs/234-feed-cannot-resume-in-long-archive.md) and [238](../bugs/238-catching-up-exhausts-memory.md): a week has 121,000 log objects for each shard, and an object has up to 8 MiB that must be read whole.
+
+## Finding a cursor
+
+Names are ordered by epoch and carry a clock, so lists from a start key can search them. That needs no index, and works on every released archive.
+The table has the most lists and reads of one shard, over 300 random cursors in a synthetic week. The list of its bases is one more request.
+
+| Search | Even rate | Rate varies 1,000-fold | Archive a week stale |
+|---|---|---|---|
+| List from the cursor to the end (before, calculated) | over 121 | over 121 | over 121 |
+| Interpolate, and then alternate with bisection | at most 4 | 25 | 44 |
+| Interpolate three times, and then bisect (chosen) | at most 4 | at most 20 | at most 20 |
+
+With 256 real shards of about 150 objects and 70 ms for each request, a consumer resumed in 4.0 s, and again in 2.2 s. A real week of objects was not tried.
+
+A heartbeat without a cursor would have been simplest, but released libraries store whatever cursor a batch has. Heartbeats therefore repeat the request's cursor, or clock 0 for the oldest instant.
+
+## Memory
+
+These are the archiver's peaks in MiB with sixteen consumers, from single runs on a loaded machine. It starts at about 55.
+
+| Step | 20 shards, 400 MiB | 20 shards, 125 MiB that compress to 1 | 64 shards, 316 MiB |
+|---|---|---|---|
+| Before | 3,437 | | |
+| Shared cache, slices, a window for each shard | 1,234 | | |
+| The node's allocator settings | 883 | 1,726 | |
+| The window counts decoded bytes | | 496 | 2,093 |
+| Threads collect their freed blocks every 100 ms | | | 1,346 |
+| 12 to 64 threads for a stream, instead of 64 | | | 947 |
+
+The first window counted the bytes of epochs, which was a wrong guess: they are compressed. The second surprise was that 1,024 threads held more than all the limits together.
+
+The sixteen consumers of the last column took 79 to 87 s, and 181 s with 504 MiB, because their objects exceed the cache. Two alternatives were not built.
+Spilling objects to disk would avoid the repeated reads, but puts gigabytes of plain text on the volume of a node. Admitting streams by their memory would leave the others waiting for hours.

@@ -1,0 +1,32 @@
+// How the feed of an archiver divides its 1 GiB of memory.
+#pragma once
+
+#include <cstddef>
+
+namespace tideline::archive {
+
+// A thread of a reader waits for one replica or object at a time. Each has its own heap.
+constexpr size_t kMaxReaderThreadCount = 64;
+constexpr size_t kMinReaderThreadCount = 12;
+
+// The recent transactions, which the streams that keep up share.
+constexpr size_t kMaxLiveStepBytes = size_t{256} << 20;
+// The transactions that wait for a late shard.
+constexpr size_t kMaxLiveUnresolvedBytes = size_t{192} << 20;
+// The undecoded epochs of one shard. A response of a replica fits.
+constexpr size_t kMaxLiveEpochBytes = size_t{2} << 20;
+
+constexpr int kMaxLaggingStreamCount = 16;
+// The decoded transactions of each stream that is behind.
+constexpr size_t kMaxLaggingTransactionBytes = size_t{4} << 20;
+// The undecoded epochs of all those streams together.
+constexpr size_t kMaxLaggingEpochBytes = size_t{128} << 20;
+
+constexpr size_t kMaxCachedLogBytes = size_t{192} << 20;
+// The log objects that are being read. A read briefly has up to three copies of its object.
+constexpr size_t kMaxLoadingLogBytes = size_t{32} << 20;
+
+// Selects how much free memory the allocators keep. See configure_process_allocator.
+constexpr size_t kAllocatorBudgetBytes = size_t{480} << 20;
+
+}  // namespace tideline::archive

@@ -1,0 +1,148 @@
+"""Consumers that start far behind: their search, and the resources that they take from an archiver."""
+
+import os
+import resource
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from archive_support import (
+    CLUSTER_OPTIONS,
+    PROGRAM,
+    SITES,
+    connect_client,
+    is_restorable,
+    read_status,
+    run_archiver,
+    run_cluster,
+    run_process,
+    wait_until,
+)
+from s3_mock import run_s3_mock
+
+from tideline import Transaction
+
+URL = "s3://backups/payments"
+SHARD_COUNT = 20
+CONSUMER_COUNT = 16
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("feed"), *CLUSTER_OPTIONS, shard_count=SHARD_COUNT) as cluster:
+        yield cluster
+
+
+def write_deposit(cluster, request_id):
+    """Return its cursor."""
+    options = [f"--id={request_id}", "--print-token", "--timeout=120"]
+    return cluster.run_command("add", "tokyo/ann", "balance", "1", *options).strip()
+
+
+def write_history(cluster, url, request_id, write_transactions=lambda: None):
+    """Return two cursors. Those transactions and then the deposit `request_id` are archived between them."""
+    wait_until(lambda: read_status(url)["restorable"])
+    cursor = write_deposit(cluster, request_id + "-start")
+    write_transactions()
+    end_cursor = write_deposit(cluster, request_id)
+    wait_until(lambda: is_restorable(url, bytes.fromhex(end_cursor)))
+    return cursor, end_cursor
+
+
+def is_feed_list(request):
+    """Only the feed lists the logs in pages below S3's limit."""
+    return "/log/" in request.query.get("prefix", "") and request.query["max-keys"] != "1000"
+
+
+def read_shares(cluster, cursor, end_cursor):
+    """Run all consumers at once, and return the sum of their transaction counts."""
+    command = [PROGRAM, "feed", "--dir", cluster.directory, "--from", cursor, "--until", end_cursor]
+    with ExitStack() as stack:
+        counters, consumers = [], []
+        for index in range(CONSUMER_COUNT):
+            options = [f"--consumer={index}/{CONSUMER_COUNT}", "--timeout=120"]
+            consumers.append(stack.enter_context(run_process(*command, *options, stdout=subprocess.PIPE)))
+            counter = run_process("grep", "-c", '"stamp"', stdin=consumers[-1].stdout, stdout=subprocess.PIPE)
+            counters.append(stack.enter_context(counter))
+        assert [consumer.wait(600) for consumer in consumers] == [0] * CONSUMER_COUNT
+        return sum(int(counter.stdout.read()) for counter in counters)
+
+
+@pytest.mark.parametrize("from_oldest", [False, True])
+def test_a_search_may_outlast_the_timeout_for_a_silent_server(cluster, from_oldest):
+    name = f"slow-search-{from_oldest}"
+    lock = threading.Lock()
+    delayed_prefixes = set()
+
+    def delay_list(request):
+        # One at a time, so every attempt searches for at least 7 s, with any number of threads.
+        if is_feed_list(request):
+            with lock:
+                time.sleep(7 / SHARD_COUNT)
+                delayed_prefixes.add(request.query["prefix"])
+
+    with run_s3_mock() as server, run_archiver(cluster, URL, "--log-interval=1s", name=name):
+        cursor, end_cursor = write_history(cluster, URL, name)
+        server.find_error = delay_list
+        options = ["--from", "oldest" if from_oldest else cursor, "--until", end_cursor, "--timeout=120"]
+        assert f'"{name}"' in cluster.run_command("feed", *options)
+        assert len(delayed_prefixes) == SHARD_COUNT
+
+
+def test_a_search_without_progress_reaches_the_timeout_of_the_consumer(cluster):
+    is_released = threading.Event()
+
+    def block_list(request):
+        if is_feed_list(request):
+            is_released.wait()
+
+    with run_s3_mock() as server, run_archiver(cluster, URL, "--log-interval=1s", name="stuck-search"):
+        cursor, end_cursor = write_history(cluster, URL, "stuck-search")
+        server.find_error = block_list
+        command = [PROGRAM, "feed", "--dir", cluster.directory, "--from", cursor, "--timeout=3"]
+        try:
+            process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        finally:
+            is_released.set()
+        assert process.returncode != 0 and "unavailable" in process.stderr
+
+
+def test_consumers_stay_within_the_default_limit_on_descriptors(cluster):
+    def limit_descriptors():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+
+    options = {"name": "descriptors", "preexec_fn": limit_descriptors}
+    with run_s3_mock() as server, run_archiver(cluster, URL, "--log-interval=1s", **options) as archiver:
+        cursors = write_history(cluster, URL, "descriptors")
+        server.find_error = lambda request: time.sleep(0.3)
+        assert read_shares(cluster, *cursors) == 1
+        # Idle connections to S3 stay open. Each of 256 streams needs one more descriptor.
+        assert len(os.listdir(f"/proc/{archiver.pid}/fd")) + 256 < 1024
+
+
+def read_memory_mib(process, field):
+    return int(Path(f"/proc/{process.pid}/status").read_text().split(field + ":")[1].split()[0]) >> 10
+
+
+def test_consumers_that_catch_up_stay_within_the_memory_of_the_feed(cluster, tmp_path):
+    url = tmp_path / "archive"
+    document_count = 4000
+
+    def write_documents():
+        document = b"x" * (32 << 10)
+        with connect_client(cluster) as client:
+            for _ in range(document_count // 200):
+                keys = [f"{SITES[number % 5]}/account-{number}" for number in range(200)]
+                futures = [client.submit(Transaction().put(key, "document", document)) for key in keys]
+                for future in futures:
+                    future.result().require_commit()
+
+    with run_archiver(cluster, url, "--log-interval=10s", name="writer"):
+        cursors = write_history(cluster, url, "documents", write_documents)
+    with run_archiver(cluster, url, name="reader") as archiver:
+        initial_mib = read_memory_mib(archiver, "VmRSS")
+        assert read_shares(cluster, *cursors) == document_count + 1
+        assert read_memory_mib(archiver, "VmHWM") - initial_mib < 1024
