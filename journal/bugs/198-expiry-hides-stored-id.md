@@ -11,7 +11,8 @@ conflict, and its caller would pay again under a new id. But a repeat of `transa
 identical send would have stored its own, and the row that `transact` takes for its outcome. These outrank expiry, also across shards.
 
 A first design stopped there. It would have answered an expired resend with the row of a later request that reused the id, and so have invited a
-second payment. A row that was stored more than one retention after the send's request time is therefore not conclusive.
+second payment. A row that was stored more than one retention after the send's request time is therefore not conclusive. The first version estimated the retention as the
+distance to the horizon, and the next tester (a model) defeated that by lengthening it. It now comes from the policy, and a request from before the last change of the policy stays `EXPIRED`.
 
 **Tests.** `StoredId.OutranksTheExpiryOfAChangedRetry` and `StoredId.OfALaterRequestDoesNotAnswerAnExpiredResend`.
 

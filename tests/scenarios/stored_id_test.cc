@@ -56,6 +56,11 @@ TEST_F(StoredId, OfALaterRequestDoesNotAnswerAnExpiredResend) {
   run_for(kRetention + 4s);
   ASSERT_EQ(send_once(kVirginia, make_payment(20, get_wall_clock())), "committed");
   EXPECT_EQ(send_once(kVirginia, payment), "expired");
+  const RetentionPolicy longer_policy{
+      .version = 2, .start_clock = get_wall_clock(), .request_id_duration_us = Duration(1h).count()};
+  cluster_->request_retention(kVirginia, {longer_policy});
+  run_for(3 * kRetention);
+  EXPECT_EQ(send_once(kVirginia, payment), "expired");
 }
 
 }  // namespace

@@ -145,7 +145,7 @@ bool Evaluator::check_request_rows() {
     const Finding finding = classify_row(content_->request_id, row.role, stored.header);
     const bool is_conclusive =
         is_conflict_conclusive(content_->request_id, row.role, stored.header, finding) &&
-        !expiry_.is_stored_after_expiry(content_->request_id, stored.verdict.stamp.clock);
+        !expiry_.may_follow_expiry(content_->request_id, stored.verdict.stamp.clock);
     if (finding <= evaluation_->finding && !is_conclusive) continue;
     if (!observer_.observe_exact_write(key)) return false;
     evaluation_->has_conclusive_conflict |= is_conclusive;

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "model/retention_settings.h"
 #include "model/transaction.h"
 #include "protocol/planted_bug.h"
 #include "protocol/request_id/row_plan.h"
@@ -25,12 +26,12 @@ struct ExpiryCheck {
     has_untimed_write |= time == 0;
     return horizons.request_ids.has_expired(time) && !is_planted(PlantedBug::ignore_request_time);
   }
-  // True if a row with `stamp_clock` was stored after `request` had expired, so that it may have replaced the
-  // request's own row.
-  bool is_stored_after_expiry(const ShardRequestId& request, uint64_t stamp_clock) const {
-    const uint64_t retention_us = min_stamp_clock - std::min(min_stamp_clock, horizons.request_ids.clock);
-    return stamp_clock - std::min(stamp_clock, get_request_time(request.id, request.declared_time)) >
-           retention_us;
+  // False if a row with `stamp_clock` was certainly stored before `request` expired, so that it cannot have
+  // replaced the request's own row. An earlier policy may have had any duration.
+  bool may_follow_expiry(const ShardRequestId& request, uint64_t stamp_clock) const {
+    const uint64_t time = get_request_time(request.id, request.declared_time);
+    return policy == nullptr || (policy->version > 1 && time < policy->start_clock) ||
+           stamp_clock - std::min(stamp_clock, time) >= policy->request_id_duration_us;
   }
   // Returns RequestRowHeader::future_time for the rows of `request`.
   uint64_t get_future_time(const ShardRequestId& request) const {
@@ -56,6 +57,8 @@ struct ExpiryCheck {
   // Returns true if results with this stamp clock are past the deadline of an erasure, and then makes the
   // open epoch log that. After an outage, sends arrive before the heartbeat that advances the horizons.
   std::function<bool(uint64_t)> expire_overdue_results;
+  // The leader's current one.
+  const RetentionPolicy* policy = nullptr;
   // Those of the leader's sealed epochs.
   Horizons horizons;
   // No later stamp of a transaction with this shard is lower.

@@ -21,6 +21,7 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
   adopt_settings({}, record_);
   logged_trusted_clock_ = record_.trusted_clock;
   inherited_write_clock_ = record_.untimed_write_clock;
+  check_.policy = &record_.settings.policy;
   check_.horizons = record_.horizons;
   check_.min_stamp_clock = builder_.get_clock();
   check_.is_within_retention = [this](std::string_view item) {
