@@ -10,6 +10,8 @@
    followers, and while neither acknowledges epochs. A test showed the same mistake in the handover for `replication_stalled`, which sent a large epoch twice.
 2. With both followers on slow links, every leader in turn had the same 14.4 s. A replica's timeout now doubles with each such step-down. The factor is not
    reset by progress, because the first epoch of each term is small and arrives; it expires after two minutes for each unit.
+   The next tester (a model) found that this lengthened each outage (17, 31, 60 s) when only the home's uplink was slow, and leadership kept returning to it. A completed
+   handover now resets the factor, because it shows that another copy could lead.
 3. A new term has no watermark, so a follower's whole catch-up counted as live replication. The applied index now counts too.
 
 Progress of the transport's lane was the other candidate for 1. It would keep a leader whose own uplink crawls, while its followers could serve.

@@ -9,11 +9,19 @@
 1. for delta locks, which last as long as the lag and so never count as overdue;
 2. for its own `Prepare` to be durable, although nothing builds on a read's vote.
 
-**Fix.** A read's vote is not withheld. A piece that holds locks on a shard that does not lag aborts instead of waiting beyond the grace period.
-That alone starves the read, since a busy key always has such a holder. So the gateway starts a transaction of three or more shards at the lagging shard on
-which it has an exact access. There it queues without holding any lock, and the other pieces leave only afterwards.
+**Fix.** A read's vote is not withheld. The gateway starts a transaction of three or more shards at a lagging shard on which it reads. There it queues without
+holding any lock, and the other pieces leave only afterwards. If the read has another lagging participant, that one gets its request first. Those of the healthy shards wait
+until the origin's `Prepare` is durable, which takes about as long as the other's queue.
 
-**Test.** `LaggingShard.WideReadsAreConfirmedAndDelayNoOtherShard`. Without the fix, healthy credits took 5.05 s and most reads were aborted.
+**What failed.** The first version also followed the patch: a piece aborted instead of waiting for a lagging holder while it held locks on healthy shards. The next tester (a model) found two regressions.
 
-**Cost.** While any shard lags, gateways decode the operations of every send. A transaction with exact accesses to busy keys of two lagging shards and a healthy one
-can be repeated until the lag ends or it times out; before, it stalled the healthy shard instead.
+- Only one shard can be the origin, so with two lagging shards the read aborted forever, since a busy key always has such a holder. 0.3.0 confirmed it in 3.6 s. That rule is gone.
+- A blind write to the lagging shard also moved the origin, which delayed its provisional answer from 2 to 520 ms. Only reads move it now.
+
+The second version only asked whether a shard lags. On a saturated machine many do, briefly, and the script failed with 91,494 rollbacks: the wrong shard became the origin, or
+a barely lagging participant held its locks for the origin's whole lag. Leaders now publish their lag. The largest selects the origin, and only a participant with over half of it goes first.
+
+**Tests.** `WideReadsBesideLag.AreConfirmedAndDelayNoOtherShard`, with one and two lagging shards, and `LaggingShard.BlindWriteThereKeepsItsEarlyProvisionalAnswer`. Without the fix, healthy
+credits took 5.05 s and most reads were aborted. With two shards that each lag by 2 s, healthy credits stayed under 1 s, but most reads ended as conflicts at their `lock_timeout` and need a resend.
+
+**Cost.** Cluster version 6 adds the lag to a lagging leader's status; until `finalize-upgrade` all lags count as equal. While any shard lags, gateways decode the operations of every send. A read whose origin is fixed, because its expressions use another shard's results, still holds its locks for one lag.

@@ -27,19 +27,23 @@ uint64_t hash_verdict(const Verdict& verdict) {
   return hash_keyed(encode(verdict.reject_reason, verdict.failed_operation));
 }
 
-// A transaction with three or more shards takes their locks in parallel. It may not wait for the long locks
-// of a lagging shard while it holds others, so it would starve on a busy key there. Only its origin runs
-// before the others, and can wait without locks.
+// A transaction with three or more shards takes their locks in parallel, so it would hold those of the others
+// while it waits for the long locks of a lagging shard. Only its origin runs first, and waits without locks.
+// A transaction that only writes there keeps its origin, which can answer provisionally.
 std::optional<ShardId> find_lagging_origin(const CommitContext& context,
                                            std::span<const Operation> operations) {
   if (!context.cluster_view.has_lagging_shard()) return std::nullopt;
   std::optional<ShardId> lagging_shard;
+  uint32_t max_lag_ms = 0;
   ShardList shards;
   for (const Operation& operation : operations) {
     const ShardId shard = context.topology.find_shard(operation.partition);
     if (shards.size() < 3 && std::ranges::count(shards, shard) == 0) shards.push_back(shard);
-    if (!lagging_shard && operation.is_exact() && context.cluster_view.get_leader(shard).status.is_lagging)
+    const bool reads = operation.is_exact() && !operation.is_write();
+    if (const uint32_t lag_ms = context.cluster_view.get_lag_ms(shard); reads && lag_ms > max_lag_ms) {
       lagging_shard = shard;
+      max_lag_ms = lag_ms;
+    }
   }
   return shards.size() < 3 ? std::nullopt : lagging_shard;
 }

@@ -43,6 +43,9 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
                  executor_.get_expiry_check()),
       splits_(replica, quorum_, builder_, executor_, term_id_),
       next_seal_(context_.clock.now) {
+  const LeaderStatus& previous_status = context_.cluster_view.get_leader(replica.shard).status;
+  if (previous_status.is_handing_over && previous_status.term + 1 == get_term())
+    replica.health.reset_replication_timeout();
   synchronize_links();
   for (const QuorumReply& vote : replica.election.get_peer_votes()) {
     if (FollowerLink* link = find_link(vote.node)) link->start_after(vote.acknowledged_end);
@@ -206,7 +209,8 @@ void Leader::broadcast_status() {
       .copies = {copies.begin(), copies.end()},
       .voters = {voters.begin(), voters.end()},
       .release_index = quorum_.get_release_index(),
-      .catch_up_index = catch_up_index_};
+      .catch_up_index = catch_up_index_,
+      .lag_ms = static_cast<uint32_t>(lag_monitor_.get_lag() / std::chrono::milliseconds(1))};
   context_.outbox.broadcast_message(status);
 }
 

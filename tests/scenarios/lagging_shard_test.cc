@@ -22,11 +22,21 @@ TEST_F(LaggingShard, ReadsAndTransfersOfABusyKeyAreAllConfirmed) {
   EXPECT_THAT(await_answers(transfers), Each("committed"));
 }
 
-TEST_F(LaggingShard, WideReadsAreConfirmedAndDelayNoOtherShard) {
-  const std::vector<Key> merchants{virginia_wallet_, oregon_wallet_, frankfurt_wallet_, tokyo_wallet_};
+// The parameter is the number of lagging shards that a read of all five merchants spans. It waits for them
+// one after the other, so their lags add up to 2 s.
+class WideReadsBesideLag : public Scenario, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(LaggingShardCount, WideReadsBesideLag, testing::Values(1, 2));
+
+TEST_P(WideReadsBesideLag, AreConfirmedAndDelayNoOtherShard) {
+  const std::vector<Key> merchants{tokyo_wallet_, frankfurt_wallet_, virginia_wallet_, oregon_wallet_,
+                                   singapore_wallet_};
   Operations wide_read;
-  for (const Key& merchant : merchants) wide_read.push_back(make_get(merchant));
-  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  for (const int index : {2, 3, 4, 0, 1}) wide_read.push_back(make_get(merchants[index]));
+  std::vector<NodeId> lagging_nodes{kTokyo, kFrankfurt};
+  lagging_nodes.resize(GetParam());
+  add_link_fault({.senders = lagging_nodes, .lane = Lane::kReplication, .delay = 2000ms / GetParam()});
+  // On a busy machine, other shards lag a little too.
+  add_link_fault({.senders = {kVirginia}, .lane = Lane::kReplication, .delay = 100ms});
   std::vector<SendHandle> reads;
   std::vector<SendHandle> healthy_credits;
   run_sends(1500, 10ms, [&](int index) {
@@ -34,13 +44,24 @@ TEST_F(LaggingShard, WideReadsAreConfirmedAndDelayNoOtherShard) {
     const Key payer = make_key(kSingapore, fmt::format("payer-{}", index));
     SendHandle credit =
         submit_transaction(kSingapore, {make_add(payer, -1), make_add(merchants[index % 4], 1)});
-    if (index % 4 != 3) healthy_credits.push_back(credit);
+    if (index % 4 >= GetParam()) healthy_credits.push_back(credit);
     return credit;
   });
   ASSERT_TRUE(get_status(kTokyo, kTokyo).is_lagging);
   EXPECT_THAT(await_answers(reads), Each(StartsWith("committed")));
   EXPECT_THAT(await_answers(healthy_credits), Each("committed"));
-  EXPECT_LT(get_max_latency(healthy_credits).count(), Duration(1s).count());
+  EXPECT_LT(get_max_latency(healthy_credits).count(), Duration(1s + 100ms).count());
+}
+
+TEST_F(LaggingShard, BlindWriteThereKeepsItsEarlyProvisionalAnswer) {
+  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  run_for(2s);
+  ASSERT_TRUE(get_status(kTokyo, kTokyo).is_lagging);
+  const SendHandle send = submit_transaction(
+      kVirginia, {make_debit(virginia_wallet_, 1), make_add(oregon_wallet_, 1), make_put(tokyo_wallet_, 1)});
+  run_for(10ms);
+  EXPECT_EQ(get_provisional_answer(send), "committed");
+  EXPECT_EQ(await_answer(send), "committed");
 }
 
 }  // namespace

@@ -41,6 +41,15 @@ TEST_F(SlowLinkBacklog, LeadersAllowMoreTimeAfterEachStepDown) {
   EXPECT_THAT(answer, StartsWith("committed"));
 }
 
+TEST_F(SlowLinkBacklog, LeaderWhoseFollowersDoBetterNeverWaitsLonger) {
+  add_link_fault({.senders = {kVirginia}, .lane = Lane::kReplication, .loss_rate = 1});
+  for (int term_count = 0; term_count < 3; ++term_count) {
+    wait_until([&] { return cluster_->find_leader(kVirginia) == kVirginia; }, 2min);
+    wait_until([&] { return cluster_->find_leader(kVirginia) != kVirginia; }, 20s);
+    wait_for_new_leader(kVirginia, kVirginia);
+  }
+}
+
 TEST_F(SlowLinkBacklog, CatchUpInANewTermDeposesNoLeader) {
   get_node(kOregon).crash_process();
   for (int index = 0; index < 12; ++index) ASSERT_EQ(await_answer(submit_large_put(index)), "committed");

@@ -224,9 +224,6 @@ void Decider::submit_piece(PendingAttempt& pending) {
     // Only the rows of the request id can still change the verdict.
     content.operations.clear();
   }
-  pending.piece->lock_plan.holds_locks_on_punctual_shard = std::ranges::any_of(
-      pending.tally.get_participants(),
-      [&](ShardId shard) { return !context_.cluster_view.get_leader(shard).status.is_lagging; });
   pending.charge.set_bytes(pending.tally.get_result_bytes());
   executor_.submit_piece(std::move(pending.piece));
 }

@@ -197,10 +197,25 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
     }
   }
   piece.decider_access_rate = std::get<DeciderRank>(best_rank).access_rate;
-  plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay(!piece.split.is_write);
+  plan.may_withhold_messages = piece.split.is_write || has_mixed_participants(piece);
+  plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay(plan.may_withhold_messages);
   plan.takes_locks = piece.decider != shard_;
   plan.is_preliminary = !plan.takes_locks;
   plan.is_cross_shard_read = !piece.split.is_write;
+}
+
+bool Origin::has_similar_lag(ShardId shard) const {
+  return context_.cluster_view.get_lag_ms(shard) > context_.cluster_view.get_lag_ms(shard_) / 2;
+}
+
+bool Origin::has_mixed_participants(const OriginPiece& piece) const {
+  if (!context_.cluster_view.has_lagging_shard()) return false;
+  const auto has_participant = [&](bool is_lagging) {
+    return std::ranges::any_of(piece.split.remote_pieces, [&](const RemotePiece& remote) {
+      return remote.shard != piece.decider && has_similar_lag(remote.shard) == is_lagging;
+    });
+  };
+  return has_participant(true) && has_participant(false);
 }
 
 bool Origin::lacks_disk_space(const OriginPiece& piece) const {
@@ -401,6 +416,9 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
       request.piece = remote.make_request(piece.lock_plan);
+    } else if (attempt.is_read_only && has_similar_lag(remote.shard)) {
+      // It waits for its locks about as long as this shard withholds the requests of the punctual shards.
+      context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     } else {
       participant_.send_after_prepare(prepared, remote.shard, make_prepare_request(remote));
     }

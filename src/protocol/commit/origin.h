@@ -38,6 +38,10 @@ class Origin {
   Duration get_batch_period(const OriginPiece& piece) const;
   // Sets the decider of `piece`, which is this shard only if `may_decide`, and the piece's lock plan.
   void choose_decider(OriginPiece& piece, bool may_decide) const;
+  // True if `shard` lags by over half as much as this one.
+  bool has_similar_lag(ShardId shard) const;
+  // True if some of the remote participants have a similar lag, and others do not.
+  bool has_mixed_participants(const OriginPiece& piece) const;
   void execute_piece(OriginPiece& piece, Evaluation& evaluation);
   // Tests the disks of all shards of the transaction, so that no piece is refused after the provisional
   // answer.

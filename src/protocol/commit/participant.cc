@@ -52,11 +52,11 @@ bool Participant::handle_prepare_request(const PrepareRequest& request, std::str
   const Duration elapsed_time = cluster_view.get_round_trip_to_leader(attempt.id.origin) / 2;
   piece->lock_plan = {.priority = {attempt.start_timestamp, attempt.id},
                       .takes_locks = true,
-                      .lock_duration = get_vote_delay(attempt.is_read_only) +
+                      .lock_duration = get_vote_delay(!attempt.is_read_only) +
                                        std::max(cluster_view.get_round_trip_to_leader(attempt.decider),
                                                 Duration(request.longest_round_trip_us) - elapsed_time),
                       .holds_locks_elsewhere = attempt.vote_count > 1,
-                      .holds_locks_on_punctual_shard = attempt.vote_count > 1,
+                      .may_withhold_messages = !attempt.is_read_only,
                       .is_cross_shard_read = attempt.is_read_only,
                       .intends_to_write = request.piece.intends_to_write,
                       .priority_boost_us = request.piece.priority_boost_us};
@@ -121,7 +121,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
   vote.has_empty_id_partition = evaluation.has_empty_id_partition;
   vote.has_primary_rows = piece.content.has_primary_rows;
   vote.secondary_row_count = piece.content.secondary_row_count;
-  if (withholds_vote(attempt.is_read_only)) {
+  if (piece.lock_plan.may_withhold_messages && lag_monitor_.is_lagging()) {
     prepared.withholds_messages = true;
     prepared.withholding_start = context_.clock.now;
     prepared.dependencies.add_position(prepared.position);

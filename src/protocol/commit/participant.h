@@ -80,8 +80,8 @@ class Participant {
   }
   // Returns how long a prepare that is logged now is expected to withhold its messages. Its locks last that
   // much longer. If they counted as overdue instead, no lock queue would form, and readers would starve.
-  Duration get_vote_delay(bool is_read_only) const {
-    return withholds_vote(is_read_only) ? lag_monitor_.get_lag() : Duration(0);
+  Duration get_vote_delay(bool may_withhold_messages) const {
+    return may_withhold_messages && lag_monitor_.is_lagging() ? lag_monitor_.get_lag() : Duration(0);
   }
   // For a new leader: takes the locks of an open record again.
   void restore_record(RecordId id, const PrepareRecord& record);
@@ -106,8 +106,6 @@ class Participant {
     Piece* piece = nullptr;
   };
 
-  // Nothing builds on the vote of a read, and withholding it would prolong the read's locks on other shards.
-  bool withholds_vote(bool is_read_only) const { return lag_monitor_.is_lagging() && !is_read_only; }
   // True if the origin would now make this shard the decider of `piece`, by a margin that no noise explains.
   bool should_decide(const ParticipantPiece& piece) const;
   Prepared& take_locks(RecordId id, const PrepareRecord& record,

@@ -101,8 +101,9 @@ struct LockPlan {
   bool is_preliminary = false;
   // Other pieces of the transaction may hold locks, so its waits can deadlock.
   bool holds_locks_elsewhere = false;
-  // Some of those may be on shards that do not lag, which a long wait would stall.
-  bool holds_locks_on_punctual_shard = false;
+  // If the shard lags, its messages wait until the prepare is durable. A read's vote does not: nothing builds
+  // on it, and the wait would prolong the read's locks on other shards.
+  bool may_withhold_messages = true;
   // The transaction has other pieces, and none writes.
   bool is_cross_shard_read = false;
   // Transaction::intends_to_write.

@@ -263,12 +263,8 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   if (!locks.get_holders(LockMode::kRead).empty()) record_delay_by_reader(piece);
   const Time overdue_time = get_overdue_time(locks, mode);
   const bool is_overdue = overdue_time <= clock_.now;
-  // The holders on a lagging shard are not overdue, because their expected release includes the lag.
   const Time release_time = locks.get_last_expected_release(mode);
-  const bool spreads_lag =
-      plan.holds_locks_on_punctual_shard && release_time > clock_.now + get_grace_period();
-  if (plan.holds_locks_elsewhere &&
-      (is_overdue || spreads_lag || !locks.outranks_holders(plan.priority, mode)))
+  if (plan.holds_locks_elsewhere && (is_overdue || !locks.outranks_holders(plan.priority, mode)))
     return abort_on_conflict(piece, release_time);
   if (is_overdue && !admit_stalled_piece(piece, Cause::kLockTimeout)) return;
 

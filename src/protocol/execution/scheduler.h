@@ -4,8 +4,8 @@
 //  - A piece that would take a lock first waits behind the oldest queued piece that it would delay, but only
 //    once. So readers and writers of a hot key alternate in batches.
 //  - Wait-die prevents deadlocks: a piece whose transaction holds locks elsewhere waits only for holders that
-//    it outranks and that do not lag, and behind a queued piece only for a limited time. Otherwise it aborts,
-//    and its origin retries.
+//    it outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
+//    retries.
 //  - A piece that has waited chooses its decider again, so a queue on a hot key does not drain at one piece
 //    per round trip.
 //  - A write waits for an older interactive transaction that has read its key (write_intents.h,

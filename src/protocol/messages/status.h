@@ -35,8 +35,17 @@ struct LeaderStatus {
   EpochIndex release_index = 0;
   // The first epoch that some copy lacks, or 0 if that is unknown. See Log::set_catch_up_index.
   EpochIndex catch_up_index = 0;
-  TIDELINE_FIELDS(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id,
-                  epoch_bytes_per_second, copies, voters, release_index, catch_up_index)
+  // If is_lagging: the age of the oldest epoch that is not durable.
+  uint32_t lag_ms = 0;
+
+  static constexpr const char* kFieldNames =
+      "shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id, "
+      "epoch_bytes_per_second, copies, voters, release_index, catch_up_index";
+  void visit_fields(auto& visit) {
+    visit(shard, term, last_index, durable_index, is_handing_over, is_lagging, clock, term_id,
+          epoch_bytes_per_second, copies, voters, release_index, catch_up_index);
+    if (is_lagging && visit.has_version(kVersion6)) visit(lag_ms);
+  }
 };
 
 // The sender has cast a SuccessorVote, so `node` will very likely lead `term`.

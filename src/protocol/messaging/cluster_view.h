@@ -65,6 +65,11 @@ class ClusterView {
   bool can_decide(ShardId shard, Time now) const {
     return is_available(shard, now) && !leaders_[shard].status.is_handing_over;
   }
+  // Returns 0 exactly if the shard does not lag.
+  uint32_t get_lag_ms(ShardId shard) const {
+    const LeaderStatus& status = get_leader(shard).status;
+    return status.is_lagging ? std::max<uint32_t>(status.lag_ms, 1) : 0;
+  }
   bool has_lagging_shard() const { return lagging_shard_count_ > 0; }
   // Returns the highest clock in the leaders' statuses.
   uint64_t get_highest_clock() const { return highest_clock_; }

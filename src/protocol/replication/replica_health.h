@@ -36,6 +36,9 @@ class ReplicaHealth {
     timeout_factor_expiry_ = now + replication_timeout_factor_ * kTimeoutFactorLifetime;
   }
 
+  // Another copy has led and passed its whole log on, so a step-down would help again.
+  void reset_replication_timeout() { timeout_factor_expiry_ = Time::min(); }
+
   int get_replication_timeout_factor(Time now) const {
     return now < timeout_factor_expiry_ ? replication_timeout_factor_ : 1;
   }
