@@ -33,6 +33,8 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
   };
   check_.expire_overdue_results = [this](uint64_t stamp_clock) {
     if (stamp_clock >= find_overdue_result_clock(clock_.wall_clock, record_)) return false;
+    // The answer's token must not precede the expiry that it shows.
+    builder_.advance_clock(clock_.wall_clock);
     request_record();
     return true;
   };
