@@ -12,6 +12,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Access control](decisions/access-control.md)
 - [Admission control and slow clients](decisions/admission.md)
 - [Arbiters](decisions/arbiters.md)
+- [When an archive may delete](decisions/archive-age-and-erasure.md)
 - [The archive and the feed across a split](decisions/archive-and-splits.md)
 - [Backup and restore](decisions/archive.md)
 - [The backlog of an outage](decisions/backlog-in-clients.md)
@@ -34,8 +35,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The disk at 1,000,000/s](decisions/disk-contention.md)
 - [Damaged, missing and deleted files](decisions/disk-damage.md)
 - [The encoding of epochs](decisions/epoch-encoding.md)
+- [Deadlines of erasures, and the age of stamps](decisions/erasure-deadlines.md)
 - [Expressions and snapshots in the API](decisions/expression-and-snapshot-api.md)
 - [A failover of half a second](decisions/fast-failover.md)
+- [The feed in a week of archive, with sixteen consumers behind](decisions/feed-at-full-size.md)
+- [Where a feed starts, and when it leaves a server](decisions/feed-start-and-failover.md)
 - [The change feed](decisions/feed.md)
 - [Fuzzing the parsers that need a cluster](decisions/fuzzing.md)
 - [Deleted rows, wide partitions and expensive scans](decisions/garbage-collection.md)
@@ -82,6 +86,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Scaling out to 40 machines](decisions/scale-out.md)
 - [Scans, and rejections for size](decisions/scans-and-limits.md)
 - [Scheduling rules and the alternative designs](decisions/scheduling.md)
+- [Simulating the operator and the controller](decisions/simulated-operator.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Snapshot reads](decisions/snapshot-reads.md)
 - [The speed of a snapshot transfer](decisions/snapshot-transfer.md)
@@ -98,6 +103,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [One set of timeouts](decisions/timeouts.md)
 - [The peer transport](decisions/transport.md)
 - [The target on 20 servers, and the headroom on 40](decisions/twenty-and-forty-servers.md)
+- [Two copies, or an arbiter](decisions/two-copies-or-an-arbiter.md)
+- [What a node does while it does not know the time](decisions/unknown-time.md)
 - [Votes belong to incarnations](decisions/votes-belong-to-incarnations.md)
 - [When a replica may vote](decisions/voting-rule.md)
 - [The capacity of the workers](decisions/worker-capacity.md)

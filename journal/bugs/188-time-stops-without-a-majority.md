@@ -30,5 +30,7 @@ from an unreachable shard got `token_timeout` for every write to healthy shards.
 `LocalWitnessTest.KeepsTheClockOffsetUntilAReboot`. `ExpiryThatAReadHasSeenSurvivesAFailoverAndSlowerClocks` expected a rejection at once after a corrected
 jump. It now expects the abort, and the rejection once the time has caught up. It still never accepts a commit.
 
+**Left.** The next tester (a model) noted that `status` is healthy while a shard's clock is ahead. Only the cause of the aborts shows that state.
+
 **Cost.** Transactions that read `now` are unavailable while the time is unknown, and after a corrected jump of most clocks for the length of
 that jump. Cluster version 6 has the cause; version 5 reports `token_timeout` instead. The witness grows by 16 bytes, which 0.3.0 ignores.

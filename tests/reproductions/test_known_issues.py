@@ -85,7 +85,8 @@ def test_promise_holds(script, script_runs):
 def test_manual_lists_the_issues_of_the_table():
     page = (SOURCE_DIRECTORY / "docs/reference/known-issues.md").read_text()
     rows = [line.strip("|").split("|") for line in page.splitlines() if re.match(r"\| \d", line)]
-    assert [row[0].strip() for row in rows] == sorted({*SCRIPTS_BY_ISSUE, *TABLE["scenarios"]}, key=int)
+    issues = {*SCRIPTS_BY_ISSUE, *TABLE["scenarios"], *TABLE["python_tests"]}
+    assert [row[0].strip() for row in rows] == sorted(issues, key=int)
     for row in rows:
         assert len(row) == 4 and all(map(str.strip, row)), "expected a trigger, an effect and a workaround"
 
@@ -102,6 +103,12 @@ def test_scenarios_of_the_table_exist():
     source = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("tests/*/*.cc"))
     for name in sum(TABLE["scenarios"].values(), []):
         assert f"TEST_F({name.replace('.', ', ')})" in source
+
+
+def test_python_tests_of_the_table_exist():
+    source = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("tests/*/test_*.py"))
+    for name in sum(TABLE["python_tests"].values(), []):
+        assert f"def {name}(" in source
 
 
 def test_supervisor_removes_daemons_and_files():
