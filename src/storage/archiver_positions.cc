@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "storage/io/file_system.h"
@@ -10,26 +11,31 @@
 namespace tideline {
 namespace {
 
-// It has one shard per line. Earlier releases ignore it.
+// Each line has a shard and an archive id.
 constexpr char kFileName[] = "archived-shards";
-// More than the lines of kMaxShardCount shards.
-constexpr size_t kMaxFileBytes = size_t{64} << 10;
+constexpr size_t kMaxLineBytes = 32;
+constexpr size_t kMaxFileBytes = kMaxLineBytes * kMaxShardCount * ArchiverPositions::kMaxArchiveCount;
 
 }  // namespace
 
-void ArchiverPositions::record_index(ShardId shard, EpochIndex last_index) {
+void ArchiverPositions::record_index(const Key& key, EpochIndex last_index) {
   const std::lock_guard lock(mutex_);
-  indexes_[shard] = std::max(indexes_[shard], last_index);
+  const auto first = indexes_.lower_bound({key.shard, 0});
+  const auto last = indexes_.upper_bound({key.shard, UINT64_MAX});
+  if (!indexes_.contains(key) && static_cast<size_t>(std::distance(first, last)) >= kMaxArchiveCount)
+    indexes_.erase(std::ranges::min_element(first, last, {}, &Indexes::value_type::second));
+  indexes_[key] = std::max(indexes_[key], last_index);
 }
 
 void ArchiverPositions::add_child(ShardId parent, ShardId child) {
-  const std::lock_guard lock(mutex_);
-  if (indexes_.contains(parent)) indexes_.try_emplace(child, 0);
+  for (const auto& [key, index] : list_indexes()) {
+    if (key.shard == parent) record_index({child, key.archive_id}, 0);
+  }
 }
 
-void ArchiverPositions::remove_shard(ShardId shard) {
+void ArchiverPositions::remove_index(const Key& key) {
   const std::lock_guard lock(mutex_);
-  indexes_.erase(shard);
+  indexes_.erase(key);
 }
 
 ArchiverPositions::Indexes ArchiverPositions::list_indexes() const {
@@ -37,7 +43,7 @@ ArchiverPositions::Indexes ArchiverPositions::list_indexes() const {
   return indexes_;
 }
 
-void ArchiverPositions::sync_file(const Path& directory) {
+void ArchiverPositions::sync_file(const Path& directory, ClusterVersion active_version) {
   const Path path = directory / kFileName;
   FileSystem file_system;
   try {
@@ -45,11 +51,13 @@ void ArchiverPositions::sync_file(const Path& directory) {
       saved_text_ = "";
       if (path_exists(path)) saved_text_ = File(file_system, path, O_RDONLY).read_string(kMaxFileBytes, 0);
       std::istringstream lines(*saved_text_);
-      for (size_t shard = 0; lines >> shard && shard < kMaxShardCount;)
-        record_index(static_cast<ShardId>(shard), 0);
+      for (uint64_t shard = 0, archive_id = 0; lines >> shard >> archive_id && shard < kMaxShardCount;)
+        record_index({static_cast<ShardId>(shard), archive_id}, 0);
     }
+    if (active_version < kVersion6) return;
     std::string text;
-    for (const auto& [shard, index] : list_indexes()) text += fmt::format("{}\n", int{shard});
+    for (const auto& [key, index] : list_indexes())
+      text += fmt::format("{} {}\n", int{key.shard}, key.archive_id);
     if (text == saved_text_) return;
     const Path temporary_path = Path(path).concat(".tmp");
     File file(file_system, temporary_path, O_WRONLY | O_CREAT | O_TRUNC);

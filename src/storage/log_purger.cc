@@ -33,18 +33,18 @@ void LogPurger::advance_purge(NodeLog& log, const StoreSet& stores, Clock::time_
 bool LogPurger::awaits_archivers(const NodeLog& log, const StoreSet& stores, Round& round,
                                  Clock::time_point now) {
   const std::vector<ShardId> shards = stores.list_shards();
-  for (const auto& [shard, last_index] : archiver_positions_.list_indexes()) {
+  for (const auto& [key, last_index] : archiver_positions_.list_indexes()) {
+    const ShardId shard = key.shard;
     const bool has_replica = std::ranges::count(shards, shard) > 0;
     if (has_replica && last_index > 0 && !log.is_epoch_before_purge(shard, last_index + 1)) continue;
     if (has_replica && now < round.archiver_deadline) {
       if (!std::exchange(round.has_warned, true))
-        spdlog::warn(
-            "a purge waits for up to an hour, because no archiver has saved the last epochs of shard {}",
-            shard);
+        spdlog::warn("a purge waits for up to an hour, because an archive lacks the last epochs of shard {}",
+                     shard);
       return true;
     }
     // Later rounds do not wait for archivers that may never return.
-    archiver_positions_.remove_shard(shard);
+    archiver_positions_.remove_index(key);
   }
   return false;
 }

@@ -385,7 +385,7 @@ class DiskNodeStorage final : public NodeStorage {
     ArchiverPositions& archiver_positions = replica_exporter_.get_archiver_positions();
     LogPurger log_purger(timeout / 2, archiver_positions);
     while (sleep_unless_stopped(stop_token, timeout / 4)) {
-      archiver_positions.sync_file(directory_.get_log_directory());
+      archiver_positions.sync_file(directory_.get_log_directory(), config_.get_cluster_version());
       log_purger.advance_purge(*log_, stores_, LogPurger::Clock::now());
       stores_.visit_stores(
           [&](DiskShardStore& store, const StoreContext& /*context*/) { store.run_maintenance(timeout); });

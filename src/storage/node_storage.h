@@ -80,6 +80,8 @@ struct StorageConfig {
   // Called from a storage thread when a ShardStore::fork_store has its tables. The worker of `child` must
   // delete its replica if that is empty, and then call finish_fork. It must not block.
   std::function<void(ShardId child)> on_fork;
+  // Returns the active cluster version, which determines the optional files. Any thread may call it.
+  std::function<ClusterVersion()> get_cluster_version = [] { return kNewestClusterVersion; };
 };
 
 // The recovered state of one replica.

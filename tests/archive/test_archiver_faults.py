@@ -111,6 +111,17 @@ def test_a_stop_archives_the_child_of_a_split_that_it_has_not_seen(cluster, url,
     check_restored_rows(tmp_path / "restored", url, take_snapshot(cluster, [])[1], shard_count=SHARD_COUNT)
 
 
+def test_a_stop_fails_if_a_child_has_neither_its_own_base_nor_an_inherited_one(cluster, url):
+    cluster.run_command("split-shard", "0", "--timeout=120s")
+    # No base of the child can be written below this name, and that of the parent follows the split.
+    (url / "base").mkdir(parents=True)
+    (url / "base" / f"{SHARD_COUNT:04}").symlink_to("missing")
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: archiver.read_log().count("base archived") >= SHARD_COUNT)
+        stop_archiver(archiver, expected_status=1)
+        assert f"shard {SHARD_COUNT} has no base" in archiver.read_log()
+
+
 def test_a_stop_fails_if_the_cluster_does_not_answer(cluster, url):
     with run_archiver(cluster, url) as archiver:
         wait_until(lambda: read_status(url)["restorable"])
@@ -182,6 +193,21 @@ def find_objects_with_value(url, value):
         return [path for path in url.rglob("*") if path.is_file() and value.encode() in path.read_bytes()]
     except FileNotFoundError:
         return find_objects_with_value(url, value)
+
+
+def test_a_purge_waits_for_the_archiver_of_each_archive(url, tmp_path):
+    def count_nodes_with_archives(archive_count):
+        paths = cluster.directory.rglob("archived-shards")
+        return sum(len(path.read_text().splitlines()) == archive_count for path in paths)
+
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        with run_archiver(cluster, tmp_path / "second-archive", "--no-feed", name="second-archiver"):
+            with run_archiver(cluster, url):
+                wait_until(lambda: count_nodes_with_archives(2) == 3)
+            cluster.run_command("put", "tokyo/alice", "name", "Alice", "--timeout=120")
+            with run_process(PROGRAM, "purge", "--dir", cluster.directory):
+                node_logs = list(cluster.directory.rglob("*-1.log"))
+                wait_until(lambda: sum("a purge waits" in path.read_text() for path in node_logs) == 3)
 
 
 def test_an_erasure_waits_for_the_archiver_and_then_leaves_the_archive(url, tmp_path):

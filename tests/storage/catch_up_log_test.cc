@@ -1,5 +1,6 @@
 #include "storage/replica_exporter.h"
 #include "storage/test_node.h"
+#include "support/temporary_directory.h"
 
 namespace tideline {
 namespace {
@@ -200,6 +201,9 @@ TEST_F(CatchUpLogTest, APurgeDoesNotWaitForeverForAnAbsentCopy) {
 
 class ArchiverPurgeTest : public CatchUpLogTest {
  protected:
+  static constexpr ArchiverPositions::Key kFirstArchive{0, UINT64_MAX};
+  static constexpr ArchiverPositions::Key kSecondArchive{0, 2};
+
   // Only a purge then removes epochs.
   ArchiverPurgeTest() {
     node_.config.options.log_retention_bytes = 128 * kMebibyte;
@@ -215,7 +219,7 @@ class ArchiverPurgeTest : public CatchUpLogTest {
     node_.config.options.snapshot_timeout = std::chrono::seconds(1);
     node_.reopen();
     write_epochs(5);
-    get_positions().record_index(0, 1);
+    get_positions().record_index(kFirstArchive, 1);
   }
 
   void expect_purge_to_wait() {
@@ -224,7 +228,7 @@ class ArchiverPurgeTest : public CatchUpLogTest {
     wait_until([&] { return advance_purge() || std::chrono::steady_clock::now() >= return_time; });
     EXPECT_THAT(node_.read_log(0, 2), testing::Not(IsEmpty()));
     wait_until([&] {
-      get_positions().record_index(0, last_index_);
+      get_positions().record_index(kFirstArchive, last_index_);
       return advance_purge();
     });
     EXPECT_FALSE(has_payload_in_log(make_payload(0, 2)));
@@ -243,9 +247,36 @@ TEST_F(ArchiverPurgeTest, ARestartedNodeStillWaitsForTheArchiver) {
   expect_purge_to_wait();
 }
 
+TEST_F(ArchiverPurgeTest, APurgeWaitsForEachArchive) {
+  pause_archiver();
+  get_positions().record_index(kSecondArchive, UINT32_MAX);
+  expect_purge_to_wait();
+}
+
+TEST_F(ArchiverPurgeTest, PositionsAreWrittenFromClusterVersion6On) {
+  const TemporaryDirectory directory;
+  ArchiverPositions positions;
+  positions.record_index(kFirstArchive, 1);
+  positions.record_index(kSecondArchive, 1);
+  positions.sync_file(directory.get_path(), kVersion5);
+  EXPECT_THAT(list_directory(directory.get_path()), IsEmpty());
+  positions.sync_file(directory.get_path(), kVersion6);
+  ArchiverPositions restarted_positions;
+  restarted_positions.sync_file(directory.get_path(), kVersion6);
+  EXPECT_EQ(restarted_positions.list_indexes(),
+            (ArchiverPositions::Indexes{{kFirstArchive, 0}, {kSecondArchive, 0}}));
+}
+
+TEST_F(ArchiverPurgeTest, AnArchiveAboveTheLimitReplacesTheOneWithTheLowestIndex) {
+  for (uint64_t id = 0; id <= ArchiverPositions::kMaxArchiveCount; ++id)
+    get_positions().record_index({0, id}, id == 3 ? 1 : 2);
+  EXPECT_EQ(get_positions().list_indexes().size(), ArchiverPositions::kMaxArchiveCount);
+  EXPECT_FALSE(get_positions().list_indexes().contains({0, 3}));
+}
+
 TEST_F(ArchiverPurgeTest, APurgeForgetsAnArchiverThatDoesNotReturn) {
   write_epochs(5);
-  get_positions().record_index(0, 1);
+  get_positions().record_index(kFirstArchive, 1);
   purge_shard();
   EXPECT_THAT(get_positions().list_indexes(), IsEmpty());
 }

@@ -84,9 +84,9 @@ constexpr uint64_t kMaxHalfBytes = kPartitionCount * kValueBytes * 2 * 2 / 3;
 TEST(ForkTest, PurgesOfTheChildWaitForTheArchiversOfItsParent) {
   SplitNode node;
   ArchiverPositions& positions = node.storage->get_replica_exporter().get_archiver_positions();
-  positions.record_index(0, 1);
+  positions.record_index({0, 7}, 1);
   ASSERT_NE(node.fork_child(), nullptr);
-  EXPECT_TRUE(positions.list_indexes().contains(kChild));
+  EXPECT_TRUE(positions.list_indexes().contains({kChild, 7}));
 }
 
 TEST(ForkTest, ChildLinksTheTablesAndKeepsOnlyItsRows) {

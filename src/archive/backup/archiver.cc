@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "config/units.h"
 #include "server/logging.h"
+#include "storage/io/checksum.h"
 
 namespace tideline::archive {
 namespace {
@@ -143,8 +144,9 @@ Duration Archiver::report_spooled_epochs(NodeId node) {
     if (index > 0 && id < topology->shards.size() && topology->shards[id].may_hold_copy(node))
       last_indexes[id] = index;
   }
+  const uint64_t archive_id = extend_crc64(0, make_absolute_url(archive_.get_location().url));
   // The next report repeats one that has failed, and nodes of earlier releases lack the method.
-  if (!last_indexes.empty()) client_.report_archived_epochs(node, last_indexes).IgnoreError();
+  if (!last_indexes.empty()) client_.report_archived_epochs(node, archive_id, last_indexes).IgnoreError();
   return kReportInterval;
 }
 

@@ -168,10 +168,13 @@ void ShardArchiver::check_restorable(uint64_t clock) const {
   const auto leads_to_clock = [&](const BaseName& base) {
     return catalog.find_resolved_clock(base) >= std::max(clock, base.clock + 1);
   };
-  if (std::ranges::none_of(catalog.bases, leads_to_clock) &&
-      !(is_child && catalog.find_first_resolved_clock() >= clock))
+  if (std::ranges::any_of(catalog.bases, leads_to_clock)) return;
+  if (!is_child || catalog.find_first_resolved_clock() < clock)
     throw_error("no base of shard {} has an archived log without a gap up to {}", shard_,
                 format_clock(clock));
+  const Catalog full_catalog = Catalog::from_archive(archive_);
+  if (shard_ >= full_catalog.shards.size() || !full_catalog.find_inherited_base(shard_))
+    throw_error("shard {} has no base, and no base of its parent leads to its split", shard_);
 }
 
 }  // namespace tideline::archive

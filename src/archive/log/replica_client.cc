@@ -291,10 +291,11 @@ absl::Status ReplicaClient::announce_feed(NodeId node, const std::string& addres
   return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
 }
 
-absl::Status ReplicaClient::report_archived_epochs(NodeId node,
+absl::Status ReplicaClient::report_archived_epochs(NodeId node, uint64_t archive_id,
                                                    const std::map<ShardId, EpochIndex>& last_indexes) {
   v1::ReportArchivedEpochsRequest request;
   request.set_cluster_id(get_cluster_id());
+  request.set_archive_id(archive_id);
   for (const auto& [shard, index] : last_indexes) (*request.mutable_last_indexes())[shard] = index;
   return get_connection(node)->call_method(&v1::Replica::Stub::ReportArchivedEpochs, request).status();
 }

@@ -91,7 +91,7 @@ class ReplicaService final : public v1::Replica::Service {
     if (!status.ok()) return status;
     for (const ShardId shard : runtime_.get_storage().list_shards()) {
       if (const auto entry = request->last_indexes().find(shard); entry != request->last_indexes().end())
-        get_exporter().get_archiver_positions().record_index(shard, entry->second);
+        get_exporter().get_archiver_positions().record_index({shard, request->archive_id()}, entry->second);
     }
     return status;
   }

@@ -154,6 +154,7 @@ absl::Status NodeRuntime::start_node() {
                                  const StorageError& damage) { rebuild_replica(shard, damage); },
       .on_replica_count = [this](size_t replica_count) { update_replica_shares(replica_count); },
       .on_fork = [this](ShardId child) { finish_fork(child); },
+      .get_cluster_version = [this] { return topology_cache_.get_versions().active; },
   };
   if (absl::Status status = migrate_data_directory(storage_config); !status.ok()) return status;
   auto storage = NodeStorage::open_storage(storage_config);
