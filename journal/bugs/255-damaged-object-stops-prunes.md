@@ -6,7 +6,7 @@
 
 **Cause.** A prune began by reading all bases and all lists of unused tables.
 
-**Fix.** A damaged list counts as empty. A damaged base only postpones the deletion of unused tables, other than those from before a purge, until it is deleted with its instants. Until then the prune ends with an error, which reaches `archive status`.
+**Fix.** A damaged list counts as empty. A damaged base only postpones the deletion of unused tables until it is deleted with its instants. Until then the prune ends with an error, which reaches `archive status`.
 
 **Test.** `PruneTest.DeletesADamagedOldBase`, `ADamagedListOfUnusedTablesOnlyRestartsTheirDay`.
 

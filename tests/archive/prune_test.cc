@@ -192,6 +192,23 @@ TEST_F(PruneTest, KeepsAnOlderBaseInPlaceOfOneThatLacksATable) {
   EXPECT_EQ(select_readable_bases(archive, catalog, get_clock(0h))[0].base.index, kEpochCount);
 }
 
+TEST_F(PruneTest, KeepsTheInstantsOfThePeriodWhoseBaseLacksATable) {
+  remove(get_table_file(1));
+  EXPECT_EQ(prune_after(0h, 25h).removed_object_count, 0);
+}
+
+TEST_F(PruneTest, DeletesNothingIfNoInstantOfThePeriodIsReadable) {
+  for (const uint64_t id : {2, 3}) remove(get_table_file(id));
+  EXPECT_EQ(prune_after(0h, 5h).removed_object_count, 0);
+}
+
+TEST_F(PruneTest, APurgeDeletesNoTableWhileAKeptBaseIsUnreadable) {
+  write_base(2, {.write_clock = get_clock(22h)});
+  archive.get_store().write_object(archive.list_bases(0).back().format_name(), "damaged");
+  EXPECT_THROW(prune_after(0h, 15h), std::runtime_error);
+  EXPECT_TRUE(exists(get_table_file(4)));
+}
+
 TEST_F(PruneTest, DeletesTheTablesFromBeforeAPurgeWithTheirLastBase) {
   write_base(3, {.write_clock = get_clock(12h)});
   EXPECT_EQ(prune_after(0h, 15h).erasure_delay, 5h);

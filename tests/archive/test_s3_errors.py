@@ -69,6 +69,30 @@ def test_a_backup_writes_unreadable_tables_again(cluster, server, tmp_path, is_l
     run_restore(tmp_path)
 
 
+@pytest.mark.parametrize("directory", ["base", "log"])
+def test_a_prune_keeps_the_instants_whose_objects_are_offline(cluster, server, directory):
+    cluster.run_command("backup", "--to", URL)
+    first_keys = {key for key in server.objects if key.startswith(f"payments/{directory}/")}
+    cluster.run_command("backup", "--to", URL)
+    server.offline_keys = first_keys
+    keys = set(server.objects)
+    run_tideline("archive", "prune", URL, "--keep=1h", expected_status=int(directory == "base"))
+    assert keys <= set(server.objects)
+
+
+def test_an_archiver_writes_nothing_to_a_deleted_archive(cluster, server, tmp_path):
+    with run_archiver(cluster, URL, name="deleted") as archiver, connect_client(cluster) as client:
+        wait_until(lambda: read_status(URL)["restorable"])
+        with server.lock:
+            server.objects.clear()
+        wait_until(lambda: "the archive may have been deleted" in archiver.read_log())
+        token = read_snapshot(client)[0]
+        wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
+        cluster.run_command("backup", "--to", URL)
+        stop_archiver(archiver)
+    run_restore(tmp_path)
+
+
 def test_backup_and_restore_outlast_throttling(cluster, server, tmp_path):
     def throttle_first_table(attempt_count):
         attempts, keys = itertools.count(), []

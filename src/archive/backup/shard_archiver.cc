@@ -172,7 +172,7 @@ void ShardArchiver::check_restorable(uint64_t clock) const {
   if (!is_child || catalog.find_first_resolved_clock() < clock)
     throw_error("no base of shard {} has an archived log without a gap up to {}", shard_,
                 format_clock(clock));
-  const Catalog full_catalog = Catalog::from_archive(archive_);
+  const Catalog full_catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
   if (shard_ >= full_catalog.shards.size() || !full_catalog.find_inherited_base(shard_))
     throw_error("shard {} has no base, and no base of its parent leads to its split", shard_);
 }

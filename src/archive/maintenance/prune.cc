@@ -26,6 +26,26 @@ struct OldObjects {
   std::optional<Duration> purge_time;
 };
 
+// Returns what `catalog` would be if all its objects were in a storage class that can be read.
+Catalog ignore_storage_classes(Catalog catalog) {
+  for (ShardCatalog& shard : catalog.shards) {
+    for (BaseName& base : shard.bases) base.is_unreadable = false;
+    for (LogName& log : shard.logs) {
+      if (std::exchange(log.is_unreadable, false)) shard.log_ranges.push_back(log);
+    }
+    shard.log_ranges = merge_logs(std::move(shard.log_ranges));
+  }
+  return catalog;
+}
+
+// Returns the lowest restorable clock that is at least `min_clock`, or none.
+std::optional<uint64_t> find_oldest_clock(const Catalog& catalog, uint64_t min_clock) {
+  const std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
+  const auto interval = std::ranges::lower_bound(intervals, min_clock, {}, &ClockInterval::last_clock);
+  if (interval == intervals.end()) return std::nullopt;
+  return std::max(min_clock, interval->first_clock);
+}
+
 class Pruner {
  public:
   Pruner(Archive& archive, const PruneOptions& options) : archive_(archive), options_(options) {}
@@ -85,33 +105,42 @@ class Pruner {
     for (const ObjectInfo& table : list_unused_tables({objects.bases.begin(), objects.bases.end()})) {
       if (table.modification_time <= *objects.purge_time) tables.push_back(table.name);
     }
-    remove_objects(tables);
+    // A kept base that cannot be read may name any of them.
+    if (!base_damage_) remove_objects(tables);
     remove_objects(objects.bases);
     return true;
+  }
+
+  // Marks the unreadable bases of the instants from `clock` on, until it finds an instant that needs none.
+  bool has_readable_instant(Catalog& catalog, uint64_t clock) const {
+    while (true) {
+      mark_unreadable_bases(archive_, catalog, clock);
+      const std::optional<uint64_t> next_clock = find_oldest_clock(catalog, clock);
+      if (!next_clock || *next_clock == clock) return next_clock.has_value();
+      clock = *next_clock;
+    }
   }
 
   OldObjects find_old_objects() {
     Catalog catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
     try_write_summary(catalog);
-    std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
+    const std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
     if (intervals.empty()) return {};
     const uint64_t cutoff_clock =
         find_cutoff_clock(catalog.shards[0].has_skipped_logs ? archive_.list_logs(0) : catalog.shards[0].logs,
                           intervals.back().last_clock, options_.keep_period, options_.now);
-    // An older base must stay in place of one that lacks a table.
-    uint64_t oldest_clock = 0;
-    do {
-      intervals = catalog.list_restorable_intervals();
-      const auto interval = std::ranges::lower_bound(intervals, cutoff_clock, {}, &ClockInterval::last_clock);
-      if (interval == intervals.end()) return {};
-      oldest_clock = std::max(cutoff_clock, interval->first_clock);
-    } while (!mark_unreadable_bases(archive_, catalog, oldest_clock).empty());
+    // An unreadable object may be retrieved or repaired, so the instants that need it are kept too.
+    const Catalog online_catalog = ignore_storage_classes(catalog);
+    const uint64_t oldest_clock = find_oldest_clock(online_catalog, cutoff_clock).value();
+    if (!has_readable_instant(catalog, oldest_clock)) return {};
 
     OldObjects objects;
     uint64_t max_base_clock = 0;
     // A shard that is restored from an ancestor, or does not exist yet, needs all of its objects.
     std::map<ShardId, EpochIndex> oldest_indexes;
-    for (const auto& [shard, base] : catalog.select_bases(oldest_clock)) {
+    for (const auto& [shard, newest_base] : online_catalog.select_bases(oldest_clock)) {
+      // An older base must stay in place of one that is unreadable.
+      const BaseName base = catalog.find_base(shard, oldest_clock, oldest_clock).value_or(newest_base);
       max_base_clock = std::max(max_base_clock, base.clock);
       for (ShardId child = shard; child != base.shard; child = catalog.shards[child].origin.value().parent)
         oldest_indexes[child] = 0;
@@ -185,6 +214,7 @@ class Pruner {
 
   // Returns the tables that no intact base names, other than `ignored_bases`.
   std::vector<ObjectInfo> list_unused_tables(const std::set<std::string>& ignored_bases = {}) {
+    base_damage_.reset();
     std::vector<ObjectInfo> tables = archive_.list_tables();
     std::set<std::string> used_names;
     run_in_parallel(archive_.count_shards(), kRequestThreadCount, [&](size_t shard) {
@@ -222,7 +252,6 @@ class Pruner {
   // written in it. Does nothing while a base is damaged, because an intact copy of that would need its
   // tables.
   std::optional<TableReview> review_tables(Duration time) {
-    base_damage_.reset();
     const std::vector<ObjectInfo> unused_tables = list_unused_tables();
     if (base_damage_) return std::nullopt;
     std::vector<uint64_t> list_times = archive_.list_clocks(kUnusedPrefix);
@@ -274,7 +303,7 @@ class Pruner {
   const PruneOptions& options_;
   PruneResult result_;
   std::mutex mutex_;
-  // Describes a damaged base that has been read since the start of the last review.
+  // Describes a damaged base that has been read since the start of the last search for unused tables.
   std::optional<std::string> base_damage_;
   // By name, of the bases that have been read.
   std::map<std::string, PurgeScope> purged_scopes_;
