@@ -108,20 +108,24 @@ type feedReader struct {
 	// Those that a node has named, and that have not been tried since.
 	archivers  []string
 	askedNodes map[feedTarget]bool
+	// Since the last stream, or the last list before the timeout. A later list counts for all nodes.
+	nodeAttemptCount int
+	// startWallTime is by a node's clock once that is known, because the consumer's own may be wrong.
+	startTime, startWallTime time.Time
 }
 
 // errRedirected ends the stream of a node that has named the archivers.
 var errRedirected = errors.New("the node has named the archivers")
 
 func (r *feedReader) readBatches(ctx context.Context) error {
-	startTime := time.Now()
-	lastStreamTime := startTime
+	lastStreamTime := time.Now()
+	r.startTime, r.startWallTime = lastStreamTime, lastStreamTime
 	var failedCursor []byte
 	for r.client.getStopError(ctx) == nil {
 		clusterID, nodes := r.client.listFeedTargets()
 		r.request.ClusterId, r.request.StartTime, r.request.StartAgeMs = clusterID, 0, 0
 		if len(r.request.Cursor) == 0 && !r.request.FromOldest {
-			r.request.StartTime, r.request.StartAgeMs = uint64(startTime.UnixMicro()), uint64(time.Since(startTime).Milliseconds())
+			r.request.StartTime, r.request.StartAgeMs = uint64(r.startWallTime.UnixMicro()), uint64(time.Since(r.startTime).Milliseconds())
 		}
 		target, hasTarget := r.takeTarget(nodes)
 		if !hasTarget {
@@ -140,6 +144,11 @@ func (r *feedReader) readBatches(ctx context.Context) error {
 		if stopError != nil || (err == io.EOF && hasBatch) {
 			return stopError
 		}
+		if err == errRedirected && time.Since(lastStreamTime) < r.client.options.Timeout {
+			r.nodeAttemptCount = 0
+		} else if err == errRedirected {
+			r.nodeAttemptCount += len(nodes)
+		}
 		if err == errRedirected || r.client.getStopError(ctx) != nil {
 			continue
 		}
@@ -157,12 +166,20 @@ func (r *feedReader) readBatches(ctx context.Context) error {
 		// A stream that fails again at the same cursor does not restart the timeout.
 		isUnavailable := status.Code(err) == codes.Unavailable
 		if hasBatch && !(isUnavailable && bytes.Equal(failedCursor, r.request.Cursor)) {
-			lastStreamTime = time.Now()
+			lastStreamTime, r.nodeAttemptCount = time.Now(), 0
 			if isUnavailable {
 				failedCursor = r.request.Cursor
 			}
 		}
-		if time.Since(lastStreamTime) >= r.client.options.Timeout {
+		if time.Since(lastStreamTime) < r.client.options.Timeout {
+			continue
+		}
+		// After the timeout it asks for a new list, which lacks the archivers that have stopped, and tries that.
+		// It gives up at the end of that list, or once every node has failed.
+		if r.nodeAttemptCount == 0 {
+			r.archivers = nil
+		}
+		if len(r.archivers) == 0 && r.nodeAttemptCount >= len(nodes) {
 			return fmt.Errorf("%w (%s: %s)", ErrFeedUnavailable, target.name, message)
 		}
 	}
@@ -179,6 +196,7 @@ func (r *feedReader) takeTarget(nodes []feedTarget) (feedTarget, bool) {
 	for _, node := range nodes {
 		if !r.askedNodes[node] {
 			r.askedNodes[node] = true
+			r.nodeAttemptCount++
 			return node, true
 		}
 	}
@@ -232,6 +250,9 @@ func (r *feedReader) readStream(ctx context.Context, target feedTarget, handleBa
 		}
 		if len(batch.ServerAddresses) > 0 {
 			r.archivers = append(batch.ServerAddresses, r.archivers...)
+			if batch.NodeTime != 0 {
+				r.startWallTime = time.UnixMicro(int64(batch.NodeTime)).Add(-time.Since(r.startTime))
+			}
 			return errRedirected
 		}
 		if !bytes.Equal(batch.Cursor, r.request.Cursor) {

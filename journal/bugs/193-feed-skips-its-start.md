@@ -10,4 +10,7 @@
 
 **Test.** `test_starts_at_the_call_although_an_archiver_answers_later` in `tests/conformance`, `tests/python/test_feed.py` and `StartClockTest`.
 
-**Cost.** Two new request fields, so the fix needs a new library and a new archiver. A consumer with a wrong clock starts up to 10 s off. One that starts before the archive does now fails, like one with such a cursor.
+**A regression.** Another tester (a model) set a consumer's clock back by 8 s, and got deposits from before its call. A node's list of archivers now has the node's time, and the library dates its call by that.
+`test_dates_its_call_by_the_clock_of_the_node` shows it.
+
+**Cost.** Three new fields, so the fix needs a new library, archiver and node. If that node's clock is wrong, the feed starts up to 10 s off. It starts early by the time that the list took to arrive. One that starts before the archive does now fails, like one with such a cursor.

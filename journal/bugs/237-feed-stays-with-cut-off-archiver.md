@@ -10,4 +10,7 @@
 
 **Test.** `test_archiver_that_reaches_only_its_own_copies_ends_its_streams`.
 
+**A regression.** Another tester (a model) found that this also ended an unordered stream while one shard was down and nobody wrote for 10 s. The next archiver caught up in order, so the healthy shards stopped too.
+An unordered stream now counts the epochs of any shard as progress. `test_unordered_feed_outlasts_an_idle_period_while_a_shard_is_down` shows it.
+
 **Cost.** While a shard has no leader, ordered consumers change their archiver every 10 s.

@@ -143,6 +143,9 @@ class FeedReader:
         )
         # Those that a node has named, and that have not been tried since.
         self._archivers: deque[str] = deque()
+        # Since the last stream, or the last list before the timeout. A later list counts for all nodes.
+        self._node_attempt_count = 0
+        self._node_count = 0
         self._channel: grpc.Channel | None = None
         self._is_cancelled = False
 
@@ -159,6 +162,8 @@ class FeedReader:
                 if has_batch:
                     return
                 if self._archivers:
+                    is_late = time.monotonic() >= deadline
+                    self._node_attempt_count = self._node_attempt_count + self._node_count if is_late else 0
                     continue
             except grpc.RpcError as error:
                 self._check_open()
@@ -174,8 +179,14 @@ class FeedReader:
                 self.close_stream()
             # A stream that fails again at the same cursor does not restart the timeout.
             if has_batch and not is_repeated:
-                deadline = time.monotonic() + self._timeout
-            if time.monotonic() >= deadline:
+                deadline, self._node_attempt_count = time.monotonic() + self._timeout, 0
+            if time.monotonic() < deadline:
+                continue
+            # After the timeout it asks for a new list, which lacks the archivers that have stopped, and tries
+            # that. It gives up at the end of that list, or once every node has failed.
+            if self._node_attempt_count == 0:
+                self._archivers.clear()
+            if not self._archivers and self._node_attempt_count >= self._node_count:
                 raise FeedError(f"the change feed is unavailable ({address.target}: {failure})")
 
     async def iterate_batches_async(
@@ -205,7 +216,7 @@ class FeedReader:
         while not self._is_cancelled:
             self._check_open()
             cluster_id, nodes = self._list_targets(loop)
-            request.cluster_id = cluster_id or ""
+            request.cluster_id, self._node_count = cluster_id or "", len(nodes)
             has_start = request.cursor or request.from_oldest
             request.start_time = 0 if has_start else self._start_wall_time_us
             request.start_age_ms = 0 if has_start else int((time.monotonic() - self._start_time) * 1000)
@@ -213,6 +224,7 @@ class FeedReader:
                 yield NodeAddress(self._archivers.popleft())
             elif node := next((node for node in nodes if node not in asked_nodes), None):
                 asked_nodes.add(node)
+                self._node_attempt_count += 1
                 yield node
             else:
                 asked_nodes.clear()
@@ -243,6 +255,10 @@ class FeedReader:
             if batch is None:
                 return
             if batch.server_addresses:
+                # The consumer's own time of day may be wrong.
+                if batch.node_time:
+                    age_us = int((time.monotonic() - self._start_time) * 1e6)
+                    self._start_wall_time_us = max(batch.node_time - age_us, 0)
                 return self._archivers.extendleft(reversed(batch.server_addresses))
             if batch.cursor != self._request.cursor:
                 self._adapt_batch_timeout(time.monotonic() - wait_start)

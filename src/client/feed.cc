@@ -147,7 +147,7 @@ class FeedReader {
       request_.set_start_age_ms(has_start ? 0 : (Clock::now() - start_time_) / std::chrono::milliseconds(1));
       const std::optional<NodeAddress> address = take_address(targets.addresses);
       if (!address) std::this_thread::sleep_for(kRetryDelay);
-      if (address && read_stream(*address)) return;
+      if (address && read_stream(*address, targets.addresses.size())) return;
     }
   }
 
@@ -160,14 +160,16 @@ class FeedReader {
       return address;
     }
     for (const NodeAddress& node : nodes) {
-      if (std::ranges::count(asked_nodes_, node) == 0) return asked_nodes_.emplace_back(node);
+      if (std::ranges::count(asked_nodes_, node) > 0) continue;
+      ++node_attempt_count_;
+      return asked_nodes_.emplace_back(node);
     }
     asked_nodes_.clear();
     return std::nullopt;
   }
 
   // Returns true if the feed has ended.
-  bool read_stream(const NodeAddress& address) {
+  bool read_stream(const NodeAddress& address, size_t node_count) {
     FeedCall call(address, settings_, request_);
     bool has_batch = false;
     // The first batch is always small.
@@ -176,6 +178,13 @@ class FeedReader {
          wait_start = Clock::now()) {
       if (const auto& addresses = message_.server_addresses(); !addresses.empty()) {
         archivers_.insert(archivers_.begin(), addresses.begin(), addresses.end());
+        node_attempt_count_ = Clock::now() < deadline_ ? 0 : node_attempt_count_ + node_count;
+        // The consumer's own time of day may be wrong.
+        if (message_.node_time() != 0) {
+          start_wall_time_ =
+              std::chrono::system_clock::time_point(std::chrono::microseconds(message_.node_time())) -
+              (Clock::now() - start_time_);
+        }
         return false;
       }
       if (message_.cursor() != request_.cursor()) adapt_batch_timeout(Clock::now() - wait_start);
@@ -189,11 +198,17 @@ class FeedReader {
       if (status.error_code() == grpc::DEADLINE_EXCEEDED) adapt_batch_timeout(batch_timeout_);
       // A stream that fails again at the same cursor does not restart the timeout.
       if (status.error_code() != grpc::UNAVAILABLE ||
-          std::exchange(failed_cursor_, request_.cursor()) != request_.cursor())
+          std::exchange(failed_cursor_, request_.cursor()) != request_.cursor()) {
         deadline_ = get_deadline(timeout_);
+        node_attempt_count_ = 0;
+      }
     }
     throw_if_permanent(status);
     if (Clock::now() < deadline_) return false;
+    // After the timeout it asks for a new list, which lacks the archivers that have stopped, and tries that.
+    // It gives up at the end of that list, or once every node has failed.
+    if (node_attempt_count_ == 0) archivers_.clear();
+    if (!archivers_.empty() || node_attempt_count_ < node_count) return false;
     throw FeedError(FeedError::Kind::kUnavailable, "the change feed is unavailable (" + address.target +
                                                        ": " + status.error_message() + ")");
   }
@@ -202,7 +217,7 @@ class FeedReader {
     batch_timeout_ = std::max(silence_timeout_, std::min(kBatchTimeoutFactor * wait, kMaxBatchTimeout));
   }
 
-  const std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
+  std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
   const Clock::time_point start_time_ = Clock::now();
   Dispatcher& dispatcher_;
   const std::function<bool(const FeedBatch&)>& consume_;
@@ -218,6 +233,8 @@ class FeedReader {
   // Those that a node has named, and that have not been tried since.
   std::deque<std::string> archivers_;
   std::vector<NodeAddress> asked_nodes_;
+  // Since the last stream, or the last list before the timeout. A later list counts for all nodes.
+  size_t node_attempt_count_ = 0;
 };
 
 }  // namespace

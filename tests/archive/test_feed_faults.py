@@ -1,6 +1,7 @@
 """The feed and the archiver, when the topology changes or the archive is incomplete."""
 
 import subprocess
+import time
 import tomllib
 
 import grpc
@@ -89,3 +90,24 @@ def test_archiver_that_reaches_only_its_own_copies_ends_its_streams(tmp_path):
         with pytest.raises(grpc.RpcError) as error:
             list(batches)
         assert error.value.code() in (grpc.StatusCode.ABORTED, grpc.StatusCode.UNAVAILABLE)
+
+
+def test_unordered_feed_outlasts_an_idle_period_while_a_shard_is_down(tmp_path):
+    with run_cluster(tmp_path, "--archive", tmp_path / "archive", *CLUSTER_OPTIONS, shard_count=5) as cluster:
+        cluster.run_command("feed", "--site=virginia", "--until=now", "--timeout=120")
+        [directory] = read_batches(cluster.endpoints[0], feed_pb2.FeedRequest())
+        assert abs(directory.node_time / 1e6 - time.time()) < 120
+        token = cluster.run_command("add", "virginia/ann", "balance", "1", "--print-token", "--timeout=120")
+        request = feed_pb2.FeedRequest(cursor=bytes.fromhex(token), unordered=True)
+        batches = read_batches(directory.server_addresses[0], request)
+        next(batches)
+        for site in ("tokyo", "singapore"):
+            cluster.run_command("cluster", "fault", "kill", site)
+        # An ordered stream ends after 10 s at one cursor.
+        cursor, cursor_time = None, time.monotonic()
+        while time.monotonic() < cursor_time + 12:
+            if (batch := next(batches)).cursor != cursor:
+                cursor, cursor_time = batch.cursor, time.monotonic()
+        cluster.run_command("add", "virginia/ann", "balance", "1", "--id=deposit-1", "--timeout=120")
+        transactions = next(batch.transactions for batch in batches if batch.transactions)
+        assert transactions[0].request_id == b"deposit-1"

@@ -38,9 +38,12 @@ class ScriptedFeed:
     def _serve_stream(self, request, context):
         self.requests.append(request)
         context.add_callback(self.cancellation.set)
+        has_ended = threading.Event()
+        if not context.add_callback(has_ended.set):
+            return
         for reply in self.script[min(len(self.requests), len(self.script)) - 1]:
             if reply is SILENCE:
-                self.cancellation.wait()
+                has_ended.wait()
             elif isinstance(reply, grpc.StatusCode):
                 context.abort(reply, "scripted failure")
             elif callable(reply):
@@ -148,11 +151,38 @@ def test_a_consumer_that_stops_ends_its_stream(client, start_feed):
     assert archiver.cancellation.wait(120)
 
 
-def test_gives_up_at_its_timeout_although_archivers_remain(client, start_feed):
+def test_gives_up_at_its_timeout_if_a_node_no_longer_names_the_archivers(client, start_feed):
     first, second = start_feed([SILENCE]), start_feed([SILENCE])
-    client.connect(start_feed(make_redirect(first, second)), timeout_ms=1000, failover_timeout_ms=100)
+    node = start_feed(make_redirect(first, second), [grpc.StatusCode.UNAVAILABLE])
+    client.connect(node, timeout_ms=8000, failover_timeout_ms=4100)
+    assert (client.read_feed().outcome, second.requests) == ("unavailable", [])
+
+
+def test_gives_up_after_its_timeout_at_the_end_of_one_more_list(client, start_feed):
+    archiver = start_feed([SILENCE])
+    nodes = [start_feed(make_redirect(archiver)) for _ in range(3)]
+    client.connect(*nodes, timeout_ms=1000, failover_timeout_ms=100)
     result = client.read_feed()
-    assert (result.outcome, second.requests) == ("unavailable", []) and "silent" in result.message
+    assert result.outcome == "unavailable" and "silent" in result.message
+    assert len(archiver.requests) <= 2
+
+
+def test_silent_servers_do_not_hide_a_working_archiver(client, start_feed):
+    archivers = start_feed([SILENCE]), start_feed([make_batch(b"1")])
+    nodes = start_feed([SILENCE]), start_feed(make_redirect(*archivers))
+    client.connect(*nodes, timeout_ms=1000, failover_timeout_ms=2000)
+    result = client.read_feed()
+    assert (result.outcome, result.token) == ("ok", b"1")
+
+
+def test_dates_its_call_by_the_clock_of_the_node(client, start_feed):
+    node_time = 10**15
+    archiver = start_feed([make_batch(b"1")])
+    redirect = proto.FeedBatch(server_addresses=[archiver.address], node_time=node_time)
+    client.connect(start_feed([lambda: time.sleep(0.2), redirect]))
+    assert client.read_feed().outcome == "ok"
+    request = archiver.requests[0]
+    assert 200_000 <= node_time - request.start_time <= (request.start_age_ms + 1) * 1000
 
 
 def test_gives_up_if_every_stream_fails_at_the_same_cursor(client, start_feed):

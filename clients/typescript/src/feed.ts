@@ -136,13 +136,15 @@ interface Target {
 
 /** One call of Client.readFeed. @internal */
 export class FeedReader {
-  readonly #startWallTime = Date.now();
+  #startWallTime = Date.now();
   readonly #startTime = performance.now();
   readonly #silenceTimeout: number;
   #batchTimeout: number;
   /** Those that a node has named, and that have not been tried since. */
   readonly #archivers: string[] = [];
   readonly #askedNodes = new Set<string>();
+  /** Since the last stream, or the last list before the timeout. A later list counts for all nodes. */
+  #nodeAttemptCount = 0;
 
   constructor(
     private readonly options: FeedOptions,
@@ -176,7 +178,10 @@ export class FeedReader {
           hasBatch = true;
         }
         if (hasBatch) return;
-        if (this.#archivers.length > 0) continue;
+        if (this.#archivers.length > 0) {
+          this.#nodeAttemptCount = performance.now() < deadline ? 0 : this.#nodeAttemptCount + nodes.length;
+          continue;
+        }
       } catch (error) {
         const { code, details } = error as Partial<grpc.ServiceError>;
         if (code === undefined || details === undefined) throw error;
@@ -193,8 +198,15 @@ export class FeedReader {
         failure = code === CANCELLED ? "the server is silent" : details;
       }
       // A stream that fails again at the same cursor does not restart the timeout.
-      if (hasBatch && !isRepeated) deadline = performance.now() + timeoutMs;
-      if (performance.now() >= deadline) {
+      if (hasBatch && !isRepeated) {
+        deadline = performance.now() + timeoutMs;
+        this.#nodeAttemptCount = 0;
+      }
+      if (performance.now() < deadline) continue;
+      // After the timeout it asks for a new list, which lacks the archivers that have stopped, and tries that.
+      // It gives up at the end of that list, or once every node has failed.
+      if (this.#nodeAttemptCount === 0) this.#archivers.length = 0;
+      if (this.#archivers.length === 0 && this.#nodeAttemptCount >= nodes.length) {
         throw new FeedError("unavailable", `the change feed is unavailable (${target.name}: ${failure})`);
       }
     }
@@ -207,6 +219,7 @@ export class FeedReader {
     for (const { name, address } of nodes) {
       if (this.#askedNodes.has(`${name} ${address}`)) continue;
       this.#askedNodes.add(`${name} ${address}`);
+      this.#nodeAttemptCount++;
       return { name, address };
     }
     this.#askedNodes.clear();
@@ -245,6 +258,9 @@ export class FeedReader {
         clearTimeout(timer);
         if (batch.serverAddresses.length > 0) {
           this.#archivers.unshift(...batch.serverAddresses);
+          // The consumer's own time of day may be wrong.
+          const nodeTime = Number(batch.nodeTime.toString()) / 1000;
+          if (nodeTime > 0) this.#startWallTime = nodeTime - (performance.now() - this.#startTime);
           return;
         }
         if (!cursor.equals(decodeBytes(batch.cursor))) this.#adaptBatchTimeout(performance.now() - waitStart);

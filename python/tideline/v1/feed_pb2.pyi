@@ -6,14 +6,16 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class FeedBatch(_message.Message):
-    __slots__ = ["cursor", "server_addresses", "transactions"]
+    __slots__ = ["cursor", "node_time", "server_addresses", "transactions"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    NODE_TIME_FIELD_NUMBER: _ClassVar[int]
     SERVER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     cursor: bytes
+    node_time: int
     server_addresses: _containers.RepeatedScalarFieldContainer[str]
     transactions: _containers.RepeatedCompositeFieldContainer[FeedTransaction]
-    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., server_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., server_addresses: _Optional[_Iterable[str]] = ..., node_time: _Optional[int] = ...) -> None: ...
 
 class FeedChange(_message.Message):
     __slots__ = ["amount", "bytes_value", "integer_value", "is_deleted", "is_foreign", "item", "partition"]

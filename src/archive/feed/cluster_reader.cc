@@ -172,6 +172,7 @@ void ClusterReader::decode_epochs(ShardId shard_id, Shard& shard) {
   shard.window.add_epochs(update.logged_clock, update.byte_count);
   const std::lock_guard lock(mutex_);
   assembler_.add_update(shard_id, std::move(update));
+  ++update_count_;
   if (!std::exchange(has_update_, true)) update_added_.notify_all();
 }
 

@@ -29,6 +29,8 @@ class ClusterReader {
 
   // Returns the clock above which the steps have every transaction, once all shards have been reached.
   std::optional<uint64_t> get_start_clock() const;
+  // It grows while the log of any shard advances.
+  uint64_t get_update_count() const { return update_count_; }
   // Returns true if a shard has started, or a request to the archive has succeeded, since the last call.
   bool take_start_progress();
   // Waits up to `timeout` for all shards to start, and returns false if they have not. Throws like take_step.
@@ -75,6 +77,7 @@ class ClusterReader {
   std::condition_variable update_added_;
   Assembler assembler_;
   bool has_update_ = false;
+  std::atomic<uint64_t> update_count_ = 0;
   size_t started_shard_count_ = 0;
   bool has_start_progress_ = false;
   uint64_t start_clock_ = 0;

@@ -146,8 +146,10 @@ class FeedService::Stream {
 
   void add_step(const FeedStep& step, bool is_ordered, Duration stall_timeout) {
     check_cancellation();
-    const bool has_progress = step.resolved_clock > resolved_clock_ || (!is_ordered && !step.whole.empty());
-    resolved_clock_ = std::max(resolved_clock_, step.resolved_clock);
+    // An unordered stream is of use while any shard advances, also without writes.
+    const uint64_t position = is_ordered ? step.resolved_clock : live_feed_->get_update_count();
+    const bool has_progress = position > position_ || (!is_ordered && !step.whole.empty());
+    position_ = std::max(position_, position);
     if (!has_progress && read_monotonic_clock() >= progress_time_ + stall_timeout)
       throw StreamError(grpc::ABORTED, "the log of a shard does not advance at this archiver");
     const Time send_start_time = read_monotonic_clock();
@@ -159,7 +161,7 @@ class FeedService::Stream {
   }
 
   void reset_progress() {
-    resolved_clock_ = 0;
+    position_ = 0;
     progress_time_ = read_monotonic_clock();
   }
 
@@ -217,8 +219,8 @@ class FeedService::Stream {
   const Time start_time_ = read_monotonic_clock();
   // Time::min() before the first batch.
   Time last_send_time_ = Time::min();
-  // The highest of the current reader's steps, and when a step last brought anything new.
-  uint64_t resolved_clock_ = 0;
+  // The current reader's resolved clock or update count, and when it last brought anything new.
+  uint64_t position_ = 0;
   Time progress_time_;
 };
 

@@ -11,6 +11,7 @@ class LiveFeed {
   explicit LiveFeed(const LogSources& sources);
 
   bool has_failed() const;
+  uint64_t get_update_count() const { return reader_.get_update_count(); }
   // Returns the number of the oldest step, if the steps from there on have all transactions above `clock`.
   // Waits up to `timeout` for the feed to start.
   std::optional<uint64_t> find_first_step(uint64_t clock, Duration timeout) const;

@@ -8,7 +8,7 @@
 namespace tideline::archive {
 
 // Returns the cluster's clock at the time when the consumer asked for the feed. `present_clock` was read
-// after `request` arrived, so start_age_ms gives an upper bound. Only the consumer's clock can tell how long
+// after `request` arrived, so start_age_ms gives an upper bound. Only start_time can tell how long
 // the request has waited since then, as in the socket of a paused archiver.
 inline uint64_t compute_start_clock(const v1::FeedRequest& request, uint64_t present_clock) {
   // Twice the time after which a consumer repeats its call.

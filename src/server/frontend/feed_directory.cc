@@ -49,6 +49,7 @@ grpc::Status FeedDirectory::ReadFeed(grpc::ServerContext* context, const v1::Fee
             "no archiver serves the change feed; run `tideline archiver`, or `tideline cluster up --archive "
             "URL`"};
   }
+  batch.set_node_time(read_wall_clock().count());
   // The call then never waits for a caller that does not read.
   writer->WriteLast(batch, {});
   return grpc::Status::OK;

@@ -42,7 +42,7 @@ final class FeedReader {
   /** The cluster id is empty if it is not yet known. The current node is first. */
   record Targets(String clusterId, List<Target> nodes) {}
 
-  private final long startWallTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  private long startWallTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final double startTime;
   private final Client client;
   private final FeedRequest.Builder request;
@@ -50,6 +50,9 @@ final class FeedReader {
   /** The archivers that a node has named and the addresses of a name, unless they have been tried since. */
   private final List<Target> pendingTargets = new ArrayList<>();
   private final Set<Target> askedNodes = new HashSet<>();
+  /** Since the last stream, or the last list before the timeout. A later list counts for all nodes. */
+  private int nodeAttemptCount;
+  private int nodeCount;
   private final double silenceTimeoutMs;
   private double batchTimeoutMs;
   private double lastStreamTime;
@@ -73,6 +76,7 @@ final class FeedReader {
       boolean hasStart = !request.getCursor().isEmpty() || request.getFromOldest();
       request.setStartTime(hasStart ? 0 : startWallTimeUs);
       request.setStartAgeMs(hasStart ? 0 : (long) (client.getTime() - startTime));
+      nodeCount = targets.nodes.size();
       Target target = takeTarget(targets.nodes);
       try {
         if (target == null) {
@@ -93,8 +97,10 @@ final class FeedReader {
     if (!pendingTargets.isEmpty())
       return pendingTargets.remove(0);
     for (Target node : nodes) {
-      if (askedNodes.add(node))
+      if (askedNodes.add(node)) {
+        nodeAttemptCount++;
         return node;
+      }
     }
     askedNodes.clear();
     return null;
@@ -129,8 +135,10 @@ final class FeedReader {
               adaptBatchTimeout(batchTimeoutMs);
             // A stream that fails again at the same cursor does not restart the timeout.
             boolean isUnavailable = event != null && status.getCode() == Status.Code.UNAVAILABLE;
-            if (!(isUnavailable && request.getCursor().equals(failedCursor)))
+            if (!(isUnavailable && request.getCursor().equals(failedCursor))) {
               lastStreamTime = client.getTime();
+              nodeAttemptCount = 0;
+            }
             if (isUnavailable)
               failedCursor = request.getCursor();
           }
@@ -140,6 +148,10 @@ final class FeedReader {
         if (batch.getServerAddressesCount() > 0) {
           pendingTargets.addAll(
               0, batch.getServerAddressesList().stream().map(name -> new Target(name, null)).toList());
+          nodeAttemptCount = hasTimedOut() ? nodeAttemptCount + nodeCount : 0;
+          // The consumer's own time of day may be wrong.
+          if (batch.getNodeTime() != 0)
+            startWallTimeUs = batch.getNodeTime() - (long) (1000 * (client.getTime() - startTime));
           return false;
         }
         call.request(1);
@@ -179,7 +191,11 @@ final class FeedReader {
     return call;
   }
 
-  /** Throws unless another server may succeed in time. */
+  private boolean hasTimedOut() {
+    return client.getTime() - lastStreamTime >= client.timeoutMs;
+  }
+
+  /** Throws unless another server may succeed. */
   private void handleFailure(Target target, Status status) {
     switch (status.getCode()) {
       case OUT_OF_RANGE:
@@ -189,7 +205,13 @@ final class FeedReader {
       case UNAUTHENTICATED:
         throw new FeedException(FeedException.Kind.REFUSED, status.getDescription());
       default:
-        if (client.getTime() - lastStreamTime < client.timeoutMs)
+        if (!hasTimedOut())
+          return;
+        // After the timeout it asks for a new list, which lacks the archivers that have stopped, and tries that.
+        // It gives up at the end of that list, or once every node has failed.
+        if (nodeAttemptCount == 0)
+          pendingTargets.clear();
+        if (!pendingTargets.isEmpty() || nodeAttemptCount < nodeCount)
           return;
         String cause = status.getDescription() + (status.getCause() == null ? "" : ": " + status.getCause());
         throw new FeedException(
