@@ -28,6 +28,8 @@ constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 constexpr Duration kPropagationTimeout = std::chrono::seconds(5);
 // Longer than a planned stop.
 constexpr Duration kStopTimeout = std::chrono::seconds(20);
+// Longer than a node reports an outdated reader after its last call.
+constexpr Duration kOutdatedReaderTimeout = std::chrono::seconds(15);
 
 std::string describe_ignored_field(std::string_view field) {
   return fmt::format(
@@ -49,7 +51,8 @@ absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc:
     return absl::PermissionDeniedError(status.error_message());
   if (!status.ok()) return absl::UnavailableError(describe_failure(status));
   return TopologyReport{response.cluster_id(), response.version(), decode_topology(response.topology()),
-                        static_cast<ClusterVersion>(response.newest_cluster_version())};
+                        static_cast<ClusterVersion>(response.newest_cluster_version()),
+                        response.outdated_reader_address()};
 }
 
 TopologyClient::TopologyClient(ClusterConfig config, std::shared_ptr<grpc::ChannelCredentials> credentials)
@@ -230,10 +233,25 @@ bool TopologyClient::finalize_upgrade(Duration timeout) {
   ClusterVersion version = previous_version;
   for (const auto& [address, report] : poll_nodes())
     version = std::max(version, report.newest_cluster_version);
+  if (version > previous_version) wait_for_outdated_readers(std::min(timeout, kOutdatedReaderTimeout));
   v1::ChangeTopologyRequest request;
   request.set_raise_cluster_version(version);
   change_topology(request, read_monotonic_clock() + timeout);
   return version > previous_version;
+}
+
+void TopologyClient::wait_for_outdated_readers(Duration timeout) {
+  for (const Time deadline = read_monotonic_clock() + timeout;;
+       std::this_thread::sleep_for(kMovePollInterval)) {
+    const std::map<std::string, TopologyReport> reports = poll_nodes();
+    const auto entry = std::ranges::find_if(
+        reports, [](const auto& report) { return !report.second.outdated_reader_address.empty(); });
+    if (entry == reports.end()) return;
+    if (read_monotonic_clock() >= deadline)
+      throw std::runtime_error(fmt::format(
+          "an archiver or a backup of the previous release at {} is reading from {}; upgrade it first",
+          entry->second.outdated_reader_address, entry->first));
+  }
 }
 
 v1::MovesResponse TopologyClient::fetch_moves(const std::string& name) const {

@@ -32,6 +32,8 @@ struct TopologyReport {
   // None if its version is below the requested minimum, or if this release cannot decode it.
   std::optional<Topology> topology;
   ClusterVersion newest_cluster_version = 0;
+  // Empty unless an archiver or a backup without that version is reading from the node.
+  std::string outdated_reader_address;
 };
 
 // Fails with kPermissionDenied if the node refuses the caller, and otherwise with kUnavailable.
@@ -70,6 +72,7 @@ class TopologyClient {
                            Duration timeout,
                            const std::vector<std::string>& default_names = {std::string(kAllSites)});
   // Raises the cluster version to the newest that any node supports. Returns false if it already was that.
+  // Fails while an archiver or a backup of an earlier release is running.
   bool finalize_upgrade(Duration timeout);
 
   // These wait for a topology that shows the result, and fail if the step is cancelled. They call `on_poll`
@@ -98,6 +101,8 @@ class TopologyClient {
   Topology change_topology(v1::ChangeTopologyRequest request, Time deadline,
                            const std::string& excluded_node = "");
   void wait_until_saved();
+  // Throws if a node still reports an outdated reader after `timeout`.
+  void wait_for_outdated_readers(Duration timeout);
 
   ClusterConfig config_;
   std::vector<std::string> endpoints_;

@@ -42,6 +42,13 @@ TEST_F(SpoolTest, WithLogItRefusesAnotherKeyOrClusterAndNamesItself) {
   EXPECT_TRUE(open_spool({"/archive"}).find_oldest_log(0));
 }
 
+TEST_F(SpoolTest, ASpoolOfThePreviousReleaseHasFoundItsArchive) {
+  const Archive objects({directory.get_path() / "tideline-spool"}, "cluster", {.shards = {{}}});
+  EXPECT_TRUE(open_spool({"/archive"}).has_found_archive());
+  EXPECT_FALSE(open_spool({"/other"}).has_found_archive());
+  EXPECT_FALSE(open_spool({"/other"}).has_found_archive());
+}
+
 TEST_F(SpoolTest, RemembersItsArchiveAndPositionsUntilTheUrlChanges) {
   EXPECT_FALSE(open_spool({"/archive"}).has_found_archive());
   spool->record_found_archive();

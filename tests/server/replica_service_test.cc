@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "protocol/replication/applier.h"
 #include "server/test_cluster.h"
 #include "storage/table/manifest.h"
@@ -15,6 +17,7 @@ class ReplicaServiceTest : public testing::Test {
   ReplicaServiceTest() {
     cluster.start_all_nodes();
     request.mutable_replica()->set_cluster_id(cluster.get_config().cluster_id);
+    request.mutable_replica()->set_newest_cluster_version(kNewestClusterVersion);
     EXPECT_TRUE(wait_until([&] { return read_epochs(0) == grpc::OK; }));
     LogState state;
     const TermHistory terms =
@@ -80,6 +83,33 @@ TEST_F(ReplicaServiceTest, APollAnswersOnlyTheValidRequestsWhoseEpochsAreInMemor
   EXPECT_EQ(answers.responses(0).ByteSizeLong() + answers.responses(1).ByteSizeLong(), 0);
   ASSERT_EQ(read_epochs(0), grpc::OK);
   EXPECT_EQ(answers.responses(2).epochs(0).payload(), response.epochs(0).payload());
+}
+
+TEST_F(ReplicaServiceTest, AnOutdatedReaderPreventsTheSwitchAndIsRefusedAfterIt) {
+  constexpr ClusterVersion kNextVersion = kNewestClusterVersion + 1;
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
+    cluster.stop_node(node);
+    cluster.start_node(node, {kNewestClusterVersion, kNewestClusterVersion, kNextVersion});
+  }
+  TopologyClient client(cluster.get_config(),
+                        make_admin_credentials(cluster.get_config().tls_directory, "test"));
+  const auto finalize_upgrade = [&](Duration timeout) -> std::string {
+    try {
+      client.finalize_upgrade(timeout);
+      return "";
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+  };
+  ASSERT_TRUE(wait_until([&] {
+    return read_epochs(1) == grpc::OK && finalize_upgrade(Duration(0)).ends_with("upgrade it first");
+  }));
+  EXPECT_EQ(client.fetch_topology().cluster_version, kNewestClusterVersion);
+
+  ASSERT_TRUE(wait_until([&] { return finalize_upgrade(std::chrono::seconds(60)).empty(); }));
+  EXPECT_TRUE(wait_until([&] { return read_epochs(1) == grpc::UNIMPLEMENTED; }));
+  request.mutable_replica()->set_newest_cluster_version(kNextVersion);
+  EXPECT_TRUE(wait_until([&] { return read_epochs(1) == grpc::OK; }));
 }
 
 TEST_F(ReplicaServiceTest, WritesACheckpointOnDemand) {

@@ -11,7 +11,7 @@ namespace {
 
 // The spool deletes its objects, so it must never take those of an archive in the same directory for its own.
 constexpr char kSubdirectoryName[] = "tideline-spool";
-// Its payload is the URL of the archive.
+// Its payload is the URL of the archive, or empty until that has been found.
 constexpr char kDestinationName[] = "destination";
 // Followed by a shard. The payload is an epoch's index, and the checkpoint metadata after it.
 constexpr char kPositionPrefix[] = "position/";
@@ -32,6 +32,8 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
   remove_path(path / kTemporaryPrefix);
   // The topology may be that of the cluster file, which lacks the children of splits.
   const std::vector<ObjectInfo> logs = open_directory_store(path)->list_objects(kLogPrefix);
+  // Release 0.3.0 wrote no destination, and created its spool only after it had found the archive.
+  const bool lacks_destination = path_exists(path / kClusterName) && !path_exists(path / kDestinationName);
   const auto open_objects = [&] {
     objects_.emplace(ArchiveLocation{path, archive.key}, cluster_id, topology);
   };
@@ -50,6 +52,7 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
   } catch (const DamagedObjectError& error) {
     refuse_if_used(error);
   }
+  if (objects_ && lacks_destination) objects_->write_payload(kDestinationName, archive_url_);
   has_found_archive_ = objects_ && objects_->find_payload(kDestinationName) == archive_url_;
   if (!has_found_archive_ && logs.empty()) {
     // An interrupted reset must not leave other objects without the one that identifies them.
@@ -59,6 +62,7 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
     sync_directory(file_system_, path);
     remove_path(path / kClusterName);
     open_objects();
+    objects_->write_payload(kDestinationName, "");
   }
   for (const ObjectInfo& object : logs) {
     const std::optional<LogName> name = LogName::parse_name(object.name);

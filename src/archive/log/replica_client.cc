@@ -65,6 +65,7 @@ struct ReplicaClient::Connection {
   Request address_request(ShardId shard, Request request) const {
     request.mutable_replica()->set_cluster_id(cluster_id);
     request.mutable_replica()->set_shard(shard);
+    request.mutable_replica()->set_newest_cluster_version(kNewestClusterVersion);
     return request;
   }
 

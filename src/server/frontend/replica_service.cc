@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/clock.h"
 #include "protocol/replication/epoch_export.h"
 #include "server/frontend/authorization.h"
 #include "server/frontend/call.h"
@@ -113,6 +114,7 @@ class ReplicaService final : public v1::Replica::Service {
                           absl::FunctionRef<absl::Status(ShardId)> serve) {
     grpc::Status status = authorizer_.check_reader(context, CertificateRole::kAdmin, "").status;
     if (status.ok()) status = check_replica_name(replica);
+    if (status.ok()) status = check_reader_version(context, replica);
     if (status.ok()) status = check_serving(runtime_);
     if (!status.ok()) return status;
     const absl::Cleanup end_call = [this] { --call_count_; };
@@ -123,6 +125,18 @@ class ReplicaService final : public v1::Replica::Service {
           fmt::format("the node is serving its limit of {} calls of the service Replica", max_call_count)};
     }
     return make_grpc_status(serve(static_cast<ShardId>(replica.shard())));
+  }
+
+  grpc::Status check_reader_version(const grpc::ServerContext& context, const v1::ReplicaName& replica) {
+    const uint32_t version = std::max<uint32_t>(replica.newest_cluster_version(), kVersion5);
+    if (version >= runtime_.get_options().versions.newest) return grpc::Status::OK;
+    if (const ClusterVersion active = runtime_.get_topology_cache().get_versions().active; version < active)
+      return {grpc::StatusCode::UNIMPLEMENTED,
+              fmt::format("the cluster uses cluster version {}, but this archiver or backup supports only up "
+                          "to {}; upgrade it",
+                          active, version)};
+    runtime_.get_outdated_reader().record_call(context.peer(), read_monotonic_clock());
+    return grpc::Status::OK;
   }
 
   grpc::Status check_replica_name(const v1::ReplicaName& replica) const {

@@ -15,6 +15,7 @@
 #include "server/runtime/worker_driver.h"
 #include "server/runtime/worker_pool.h"
 #include "server/server.h"
+#include "server/topology/outdated_reader.h"
 #include "server/topology/topology_cache.h"
 
 namespace tideline {
@@ -49,6 +50,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const Topology& get_topology() const { return topology_; }
   std::shared_ptr<const Topology> get_current_topology() const { return topology_cache_.get_topology(); }
   TopologyCache& get_topology_cache() { return topology_cache_; }
+  OutdatedReader& get_outdated_reader() { return outdated_reader_; }
   NodeState get_state() const { return state_.load(); }
   // 0 until the node has left kStarting.
   uint64_t get_start_count() const { return start_count_.load(); }
@@ -139,6 +141,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   std::vector<std::unique_ptr<WorkerDriver>> workers_;
   WorkerPool worker_pool_;
   TopologyCache topology_cache_;
+  OutdatedReader outdated_reader_;
   std::unique_ptr<PeerExchange> exchange_;
   // Destroyed first, because its threads call the workers and the exchange.
   std::unique_ptr<NodeStorage> storage_;

@@ -155,6 +155,7 @@ class TopologyService final : public v1::TopologyAdmin::Service {
     response.set_cluster_id(runtime_.get_config().cluster_id);
     response.set_version(topology->version);
     response.set_newest_cluster_version(runtime_.get_options().versions.newest);
+    response.set_outdated_reader_address(runtime_.get_outdated_reader().get_address(read_monotonic_clock()));
     if (topology->version >= min_version) response.set_topology(encode(*topology));
   }
 
