@@ -8,6 +8,8 @@
 
 **Fix.** `TotalDetector` ignores records without rows, and knows the labels of a dozen languages. It refuses a subtotal anywhere, a total as the last record, and any record with such a word whose amount is the sum of those above it, or as the first record of those below it. A label alone would refuse a customer called Sum, and a sum alone the amounts 1, 2, 3.
 
-**Test.** `CsvReader.RefusesTheCommonFormsOfATotal` and `KeepsAnAccountThatOnlyResemblesATotal`.
+**Second fault.** A tester (a model) found that this refused real accounts: a last one named `soma`, and `Total Wine` or `Sum` with a coinciding amount. The only remedy was to convert the file. Now `soma`, `suma` and `summa` are totals only with the sum, and the error names `--not-total PARTITION`. A coinciding amount is still refused by default, because it looks exactly like the total of a group of one.
 
-**Cost.** One search of a regular expression for each record. A total with an unknown label still passes.
+**Test.** `CsvReader.RefusesTheCommonFormsOfATotal`, `KeepsAnAccountThatOnlyResemblesATotal`, `RefusesALabelThatIsAlsoANameOnlyWithTheSum` and `ImportsAPartitionThatLooksLikeATotalWithTheOptionThatTheErrorNames`.
+
+**Cost.** One search of a regular expression for each record. A total with an unknown label still passes, and so does a `Soma` that is not the sum.

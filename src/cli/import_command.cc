@@ -78,6 +78,14 @@ InputFormat select_format(const ImportArguments& arguments) {
                         conflicts.row_count, conflicts.uncertain_row_count));
 }
 
+std::string describe_missing_rows(const MissingRows& missing_rows, const ImportOptions& options) {
+  return fmt::format(
+      "{} rows that {} lists as imported are absent, the first from line {}. Either their keys were deleted "
+      "since, or the cluster was initialized again. To import them, delete that file, and repeat the command "
+      "without --overwrite",
+      missing_rows.row_count, options.progress_file.string(), missing_rows.first_line_number);
+}
+
 void run_import_command(const DataArguments& data_arguments, const ImportArguments& arguments) {
   ImportOptions options = arguments.options;
   options.input.format = select_format(arguments);
@@ -94,8 +102,15 @@ void run_import_command(const DataArguments& data_arguments, const ImportArgumen
     exit_with_message(ExitStatus::kRejected, error.what());
   }
   if (status.failure) exit_with_next_step(*std::move(status.failure), options);
-  fmt::print("imported {} rows\n", status.confirmed_row_count - status.conflicts.row_count);
-  if (status.conflicts.row_count > 0) exit_with_conflicts(status.conflicts, options);
+  // A saved conflict also counts as missing if its key has been deleted.
+  fmt::print("imported {} rows\n",
+             status.confirmed_row_count - std::min(status.confirmed_row_count, status.conflicts.row_count));
+  if (status.conflicts.row_count > 0) {
+    if (status.missing_rows.row_count > 0) print_error(describe_missing_rows(status.missing_rows, options));
+    exit_with_conflicts(status.conflicts, options);
+  }
+  if (status.missing_rows.row_count > 0)
+    exit_with_message(ExitStatus::kRejected, describe_missing_rows(status.missing_rows, options));
 }
 
 }  // namespace
@@ -125,6 +140,11 @@ void add_import_command(CLI::App& app) {
   add_column_option("--bytes", input.csv_mapping.bytes_columns,
                     "Store this column as a bytes item, spelt as here")
       ->needs(partition_option);
+  command
+      .add_option("--not-total", input.csv_mapping.non_total_partitions,
+                  "Import this CSV partition although it looks like a total")
+      ->type_name("PARTITION")
+      ->allow_extra_args(false);
   command.add_option("--add-prefix", input.partition_prefix,
                      "Put this before each partition, such as tokyo/");
   command

@@ -79,7 +79,7 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
 }  // namespace
 
 void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
-  TotalDetector total_detector;
+  TotalDetector total_detector(mapping.non_total_partitions);
   const auto visit_checked_row = [&](const InputRow& row) {
     total_detector.add_row(row);
     visit_row(row);

@@ -15,6 +15,8 @@ struct CsvMapping {
   std::string partition_column;
   std::vector<std::string> integer_columns;
   std::vector<std::string> bytes_columns;
+  // Partitions, as the file spells them, whose records are never totals.
+  std::vector<std::string> non_total_partitions;
 };
 
 // The header is the first line with all required columns, and determines the delimiter. `input` must be

@@ -2,27 +2,24 @@
 
 #include <re2/re2.h>
 
+#include <algorithm>
+
 namespace tideline {
 namespace {
 
 // As spreadsheets and reports write them, in widespread languages.
 const std::string kTotalWords =
-    "totals?|sum|summe|gesamt(?:summe|ergebnis)?|ergebnis|total[ei]|totaal|somm[ae]|summa|suma|soma|razem|"
+    "totals?|sum|summe|gesamt(?:summe|ergebnis)?|ergebnis|total[ei]|totaal|somm[ae]|razem|"
     "итого?|всего|合計|総計|合计|总计|합계";
+// These are also common names of people, so only the amount shows a total.
+const std::string kAmbiguousWords = "summa|suma|soma";
 const std::string kSubtotalWords = "sub[ -]?tota(?:ls?|le|al)|zwischensumme|sous[ -]total|小計|小计|소계";
-
-[[noreturn]] void report_total(uint64_t line_number, std::string_view subject) {
-  throw InputError(line_number,
-                   fmt::format("{} is a total; delete it, or import it from JSON Lines if it is a "
-                               "partition",
-                               subject));
-}
 
 }  // namespace
 
 TotalDetector::Label TotalDetector::classify_label(std::string_view partition) {
-  static const RE2 kWordPattern(
-      fmt::format(R"((?i)(?:^|\s)[(*]*(?:{}|{})(?:$|[\s:：.=)*]))", kTotalWords, kSubtotalWords));
+  static const RE2 kWordPattern(fmt::format(R"((?i)(?:^|\s)[(*]*(?:{}|{}|{})(?:$|[\s:：.=)*]))", kTotalWords,
+                                            kAmbiguousWords, kSubtotalWords));
   constexpr std::string_view kWholeLabel =
       R"((?i)[(*\s]*(?:grand\s+)?(?:{})(?:\s+g[eé]n[eé]ral)?[\s:：.=)*]*)";
   static const RE2 kTotalPattern(fmt::format(kWholeLabel, kTotalWords));
@@ -33,10 +30,20 @@ TotalDetector::Label TotalDetector::classify_label(std::string_view partition) {
   return RE2::FullMatch(text, kTotalPattern) ? Label::kTotal : Label::kHasTotalWord;
 }
 
+void TotalDetector::report_total(const Record& record, std::string_view subject) {
+  throw InputError(record.line_number,
+                   fmt::format("{} is a total; delete it, or pass --not-total {} if it is a partition",
+                               subject, quote_input(record.partition)));
+}
+
 void TotalDetector::add_row(const InputRow& row) {
   if (row.line_number != record_.line_number) {
     finish_record();
     record_ = {row.line_number, classify_label(row.partition)};
+    if (record_.label != Label::kNone) {
+      record_.partition = row.partition;
+      if (std::ranges::count(non_total_partitions_, record_.partition) > 0) record_ = {row.line_number};
+    }
   }
   record_.amount += static_cast<uint64_t>(row.integer);
 }
@@ -44,16 +51,16 @@ void TotalDetector::add_row(const InputRow& row) {
 void TotalDetector::finish_record() {
   const bool is_sum = record_.amount != 0 && record_.amount == sum_;
   if (record_.label == Label::kSubtotal || (record_.label != Label::kNone && is_sum))
-    report_total(record_.line_number, "the record");
+    report_total(record_, "the record");
   if (first_record_.line_number == 0) first_record_ = record_;
   sum_ += record_.amount;
 }
 
 void TotalDetector::finish_input() {
-  if (record_.label == Label::kTotal) report_total(record_.line_number, "the last record");
+  if (record_.label == Label::kTotal) report_total(record_, "the last record");
   finish_record();
   if (first_record_.label != Label::kNone && first_record_.amount != 0 && 2 * first_record_.amount == sum_)
-    report_total(first_record_.line_number, "the first record");
+    report_total(first_record_, "the first record");
 }
 
 }  // namespace tideline

@@ -73,8 +73,13 @@ ImportStatus write_batches(const ImportOptions& options, ImportProgress& progres
   RowBatchWriter writer(options.client, progress);
   const auto save_progress = [&] {
     ImportStatus status = writer.get_status();
-    // The writer starts from the first batch if the cluster does not confirm the saved ones.
-    if (status.confirmed.batch_count >= progress.confirmed.batch_count) progress.confirmed = status.confirmed;
+    // The writer starts from the first batch if the cluster does not confirm the saved ones. A renewal still
+    // needs those, because the cause may be that their request ids have expired.
+    if (status.confirmed.batch_count >= progress.confirmed.batch_count) {
+      progress.confirmed = status.confirmed;
+    } else {
+      progress.confirmed.is_resent = true;
+    }
     write_progress_file(options.progress_file, progress);
     return status;
   };
@@ -82,6 +87,8 @@ ImportStatus write_batches(const ImportOptions& options, ImportProgress& progres
     options.report_progress(
         fmt::format("confirmed {} of {} rows", status.confirmed_row_count, progress.input.row_count));
   };
+  // The file must have is_resent before the first send.
+  save_progress();
   const uint32_t earlier_sent_count = progress.sent_batch_count;
   uint32_t batch_count = 0;
   try {

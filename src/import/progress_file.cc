@@ -12,7 +12,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::string_view kFormat = "tideline-import-progress 1";
-// For a file with conflicts or a renewal, which 0.3.0 would ignore.
+// For a file with conflicts, a renewal or is_resent, which 0.3.0 would ignore.
 constexpr std::string_view kExtendedFormat = "tideline-import-progress 2";
 constexpr size_t kMaxListedConflictCount = 10;
 constexpr size_t kUuidBytes = 16;
@@ -64,6 +64,7 @@ ImportProgress read_progress_file(const std::filesystem::path& path) {
       progress.confirmed.conflicts = {
           conflicts->at("row_count"), conflicts->at("uncertain_row_count"), {keys.begin(), keys.end()}};
     }
+    progress.confirmed.is_resent = object.value("is_resent", false);
     if (const auto renewal = object.find("renewal"); renewal != object.end())
       progress.renewal = {renewal->at("confirmed_batch_count"), renewal->at("sent_batch_count")};
     if (progress.import_id.size() != kUuidBytes) throw std::runtime_error("import_id is not a UUID");
@@ -80,7 +81,8 @@ void write_progress_file(const std::filesystem::path& path, const ImportProgress
                       {"shards", std::vector<uint16_t>(route.shards.begin(), route.shards.end())}});
   }
   const Conflicts& conflicts = progress.confirmed.conflicts;
-  json object = {{"format", conflicts.row_count > 0 || progress.renewal ? kExtendedFormat : kFormat},
+  const bool is_extended = conflicts.row_count > 0 || progress.renewal || progress.confirmed.is_resent;
+  json object = {{"format", is_extended ? kExtendedFormat : kFormat},
                  {"import_id", absl::BytesToHexString(progress.import_id)},
                  {"row_count", progress.input.row_count},
                  {"checksum", progress.input.checksum},
@@ -97,6 +99,7 @@ void write_progress_file(const std::filesystem::path& path, const ImportProgress
                            {"uncertain_row_count", conflicts.uncertain_row_count},
                            {"first_keys", conflicts.first_keys}};
   }
+  if (progress.confirmed.is_resent) object["is_resent"] = true;
   if (progress.renewal) {
     object["renewal"] = {{"confirmed_batch_count", progress.renewal->confirmed_batch_count},
                          {"sent_batch_count", progress.renewal->sent_batch_count}};

@@ -28,6 +28,9 @@ struct ConfirmedPrefix {
   // Their highest token.
   std::string token;
   Conflicts conflicts;
+  // A later run has started again from the first batch, perhaps in another cluster. The request id of the
+  // last batch then proves nothing about the others.
+  bool is_resent = false;
 };
 
 // The state when the import last replaced its request ids, because the cluster had forgotten them.

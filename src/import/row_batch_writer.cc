@@ -42,16 +42,19 @@ RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgre
 bool RowBatchWriter::write_batch(RowBatch rows) {
   const uint32_t batch_index = next_batch_index_++;
   const size_t row_count = rows.get_row_count();
+  const bool is_skipped = batch_index < skipped_batch_count_;
   {
     const std::lock_guard lock(mutex_);
     if (status_.failure) return false;
-    if (batch_index < skipped_batch_count_) {
+    if (is_skipped && renewal_.confirmed_batch_count == 0) {
       status_.confirmed_row_count += row_count;
       return true;
     }
     ++pending_request_count_;
   }
-  submit_request({std::make_shared<Batch>(Batch{std::move(rows), batch_index}), 0, row_count});
+  submit_request({.batch = std::make_shared<Batch>(Batch{std::move(rows), batch_index}),
+                  .end_index = row_count,
+                  .is_read = is_skipped});
   return true;
 }
 
@@ -88,7 +91,7 @@ bool RowBatchWriter::is_stored_in_cluster(const ConfirmedPrefix& confirmed) {
         "or delete that file if it is from another cluster",
         read.to_string()));
   }
-  if (!read.is_snapshot()) return false;
+  if (!read.is_snapshot() || confirmed.is_resent) return false;
   const client::Result stored =
       client_.look_up(confirmed.id_partition, make_request_id(confirmed.batch_count - 1, 1));
   return stored.is_committed() || stored.outcome == client::Outcome::kRejected;
@@ -144,11 +147,13 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
   if (result.is_committed() && result.has_expired_results && request.number > 1) {
     submit_part(request.begin_index, request.end_index, request.number, /*is_read=*/true);
     --request.batch->pending_request_count;
+  } else if (result.is_committed() && request.batch->index < skipped_batch_count_) {
+    record_missing_rows(request, result);
   } else if (result.is_committed()) {
     record_commit(request, result);
   } else if (result.outcome == client::Outcome::kRejected &&
-             result.reject_reason != client::RejectReason::kReservedItem && !may_overwrite(*request.batch) &&
-             can_split) {
+             result.reject_reason != client::RejectReason::kReservedItem &&
+             (request.is_read || !may_overwrite(*request.batch)) && can_split) {
     submit_part(request.begin_index, middle_index, 2 * request.number, request.is_read);
     submit_part(middle_index, request.end_index, 2 * request.number + 1, request.is_read);
     --request.batch->pending_request_count;
@@ -156,6 +161,19 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
     status_.failure = result;
   }
   if (--pending_request_count_ == 0) request_ended_.notify_all();
+}
+
+void RowBatchWriter::record_missing_rows(const Request& request, const client::Result& result) {
+  MissingRows& missing_rows = status_.missing_rows;
+  for (size_t index = 0; index < result.reads.size(); ++index) {
+    if (result.reads[index].value.is_present()) {
+      ++status_.confirmed_row_count;
+      continue;
+    }
+    ++missing_rows.row_count;
+    missing_rows.first_line_number = std::min(
+        missing_rows.first_line_number, request.batch->rows.get_row(request.begin_index + index).line_number);
+  }
 }
 
 void RowBatchWriter::record_commit(const Request& request, const client::Result& result) {

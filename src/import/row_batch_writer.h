@@ -3,6 +3,8 @@
 // Unless the import overwrites, a batch first requires all its keys to be absent. If that is rejected, each
 // half reads its keys and writes the absent ones. A half whose results are too large is split again. If
 // the stored results of a half have expired, a plain read finds its conflicts.
+//
+// After a renewal no request id proves that the cluster has the skipped batches, so their keys are read.
 #pragma once
 
 #include <condition_variable>
@@ -16,10 +18,17 @@
 
 namespace tideline {
 
+// The rows that the progress file lists as confirmed, but whose keys are absent.
+struct MissingRows {
+  uint64_t row_count = 0;
+  uint64_t first_line_number = UINT64_MAX;
+};
+
 struct ImportStatus {
   // Rows that this run or an earlier one has written, or whose key already had a value.
   uint64_t confirmed_row_count = 0;
   Conflicts conflicts;
+  MissingRows missing_rows;
   ConfirmedPrefix confirmed;
   // Of the requests that have ended, none from this or a later batch can have had an effect in this run.
   uint32_t sent_batch_count = 0;
@@ -67,6 +76,7 @@ class RowBatchWriter {
   client::Transaction make_transaction(const Request& request) const;
   void submit_request(const Request& request);
   void handle_result(const Request& request, const client::Result& result);
+  void record_missing_rows(const Request& request, const client::Result& result);
   void record_commit(const Request& request, const client::Result& result);
 
   const std::string import_id_;

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -178,8 +179,54 @@ def test_import_resumes_after_its_request_ids_have_expired(tmp_path):
         for _ in range(2):
             process = run_import("--renew-ids")
             assert process.returncode == 2 and b'"late/502" has another value' in process.stderr
+            assert b"are absent, the first from line 3." in process.stderr
         expected = {index: index for index in range(1500) if index != 1} | {2: 7, 502: 507}
         assert read_balances(cluster, "late/") == expected
+
+
+def initialize_cluster_again(cluster):
+    """Replace the cluster with an empty one that has the same cluster id."""
+    cluster.run_command("cluster", "down", "--force")
+    shutil.rmtree(cluster.directory / "data")
+    cluster.run_command("cluster", "up")
+
+
+def test_interrupted_import_skips_no_batch_of_an_earlier_cluster(tmp_path):
+    # The last batch has only the partition "last/1".
+    path = tmp_path / "accounts.csv"
+    accounts = write_accounts(path, "again/", 500)
+    path.write_text(path.read_text() + "last/1,1\n")
+    with run_cluster(tmp_path, "--tls", *FAST_OPTIONS) as cluster:
+        cluster.run_command("import", accounts, *COLUMNS, "--endpoint", cluster.endpoints[0])
+        initialize_cluster_again(cluster)
+        cluster.set_grant([""], ["last/"])
+
+        # The denial of the first batch may arrive before the last one is sent.
+        def try_import_last_batch():
+            cluster.run_command("import", accounts, *COLUMNS, expected_status=1)
+            return read_balances(cluster, "last/") == {1: 1}
+
+        wait_until(try_import_last_batch)
+        assert read_balances(cluster, "again/") == {}
+        cluster.set_grant([""], [""])
+        cluster.run_command("import", accounts, *COLUMNS)
+        assert read_balances(cluster, "again/") == {index: index for index in range(500)}
+
+
+def test_renewal_reports_the_rows_that_only_an_earlier_cluster_had(tmp_path):
+    accounts = write_accounts(tmp_path / "accounts.csv", "again/", 2000)
+    with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
+        cluster.run_command("import", accounts, *COLUMNS)
+        initialize_cluster_again(cluster)
+        cluster.run_command("retention", "set", "--request-ids", "1s", "--confirm")
+        wait_for_expiry(cluster)
+        cluster.run_command("retention", "set", "--request-ids", "forever", "--confirm")
+        for _ in range(2):
+            output = cluster.run_command("import", accounts, *COLUMNS, "--renew-ids", expected_status=2)
+            assert "imported 0 rows" in output and f"2000 rows that {accounts}.progress lists" in output
+        Path(accounts + ".progress").unlink()
+        cluster.run_command("import", accounts, *COLUMNS)
+        assert read_balances(cluster, "again/") == {index: index for index in range(2000)}
 
 
 def test_row_that_the_cluster_denies_is_reported_before_the_first_write(tmp_path):

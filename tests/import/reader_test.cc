@@ -183,6 +183,28 @@ TEST(CsvReader, KeepsAnAccountThatOnlyResemblesATotal) {
             4);
 }
 
+TEST(CsvReader, RefusesALabelThatIsAlsoANameOnlyWithTheSum) {
+  const std::string first_records = "account,balance,name\nalice,100,\nbob,7,\n";
+  EXPECT_EQ(read_rows(kAccountCsv, first_records + "soma,12,").size(), 3);
+  EXPECT_THAT(read_error(kAccountCsv, first_records + "Soma,107,"),
+              HasSubstr("line 4: the record is a total"));
+}
+
+TEST(CsvReader, ImportsAPartitionThatLooksLikeATotalWithTheOptionThatTheErrorNames) {
+  for (const auto& [partition, records] : std::vector<std::pair<std::string, std::string>>{
+           {"Total Wine", "alice,100,\nTotal Wine,100,\nbob,100,"},
+           {"Sum", "Sum,100,\nalice,60,\nbob,40,"},
+           {"Total", "alice,1,\nbob,2,\nTotal,9,"}}) {
+    const std::string text = "account,balance,name\n" + records;
+    InputFile file = kAccountCsv;
+    file.csv_mapping.non_total_partitions = {"Another Total"};
+    EXPECT_THAT(read_error(file, text), HasSubstr(fmt::format("pass --not-total \"{}\"", partition)));
+    file.csv_mapping.non_total_partitions.push_back(partition);
+    EXPECT_EQ(read_rows(file, text).size(), 3);
+    EXPECT_THAT(read_error(file, text + "\nGrand Total,5,"), HasSubstr("line 5: the last record is a total"));
+  }
+}
+
 TEST(CsvReader, RefusesAKeyWithAnInvisibleCharacterOrAFormulaError) {
   const std::string header = "account,balance,name\n";
   for (const std::string character : {"\u00A0", "\uFEFF", "\u200B", "\u202F", "\u00AD", "\u2028", "\x01"}) {
