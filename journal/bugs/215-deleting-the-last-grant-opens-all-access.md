@@ -6,10 +6,12 @@
 
 **Cause.** "No grants" meant both "never configured" and "all removed".
 
-**Fix.** A node that loads a grant creates the empty file `grants_required` in its data directory. From then on a name without a grant gets nothing, after a reload and after a restart. An archiver reads its node's file. The denial says how to allow every certificate again.
+**Fix.** A process that loads a grant remembers that, and a node sets `requires_grants` in the stored topology once the cluster version is 6. A process that starts or reloads after that gives a name without a grant nothing, unless its cluster file has no grants and `allow_all_without_grants = true`. An archiver reads its node's topology file. A running node does not apply the flag before its next load, because it would refuse all clients while the first grants reach the nodes one at a time.
 
-Refusing the reload was the other option. It would protect against an old file that is deployed by mistake, but the deleted grant would go on working, and so would a certificate that the same file revokes. The topology could hold the flag for all nodes, but only with a new format, and only while shard 0 has a leader.
+Refusing the reload was the other option. It would protect against an old file that is deployed by mistake, but the deleted grant would go on working, and so would a certificate that the same file revokes.
 
-**Tests.** `AccessTest.DeletingTheLastGrantAllowsNothingUntilTheMarkerIsDeleted`, and `test_archiver_admits_nobody_after_the_last_grant_is_deleted` in `tests/server/test_revocation.py`.
+**Wrong first fix.** It created a file in the data directory. A tester (a model) rebuilt a node, which then lacked the file and allowed every certificate. The file was also not gated on the cluster version. The same tester found that the manual omitted that `erase` needs `read`; it now says so.
 
-**Cost.** One more file, which 0.3.0 ignores. A cluster file that lacks its grants by mistake now refuses all clients of that node. A node with a new disk has only its cluster file.
+**Tests.** In `AccessTest`: `DeletingTheLastGrantAllowsNothingUntilTheClusterFileAllowsAll`, `RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted`, `FirstGrantsOfAnotherNodeApplyOnlyFromTheNextLoad` and `GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized`. Also `test_archiver_admits_nobody_after_the_last_grant_is_deleted` in `tests/server/test_revocation.py`.
+
+**Cost.** One field and one version of the topology, and one setting. A cluster file that lacks its grants by mistake now refuses all clients of that node. A restart forgets the grants until the flag is stored, which needs `finalize-upgrade` and a leader of shard 0. A node that is rebuilt while no peer answers has only its cluster file until it learns the topology. One that was down for all the time that grants existed applies the flag from its next load.

@@ -61,7 +61,8 @@ Names read_prefixes(const TableReader& table, std::string_view key) {
 }  // namespace
 
 AccessRules read_access_rules(const TableReader& root) {
-  AccessRules rules{.requires_site_prefix = root.get_boolean("require_site_prefix", false)};
+  AccessRules rules{.requires_site_prefix = root.get_boolean("require_site_prefix", false),
+                    .allows_all_without_grants = root.get_boolean("allow_all_without_grants", false)};
   for (const std::string& text : root.get_strings("revoked_serials", Names()))
     rules.revoked_serials.push_back(read_revoked_serial(root, text));
   std::set<std::string> names;

@@ -26,6 +26,8 @@ struct AccessRules {
   std::vector<std::string> revoked_serials;
   // Transactions may only name partitions that start with the prefix of a site.
   bool requires_site_prefix = false;
+  // Empty `grants` allow every certificate, although the cluster has had grants.
+  bool allows_all_without_grants = false;
 
   bool operator==(const AccessRules&) const = default;
 };

@@ -19,14 +19,23 @@ using Names = TableReader::Names;
 
 constexpr size_t kMaxNameBytes = 63;
 
-const Names kRootKeys = {"format_version",  "cluster_id",
-                         "shard_count",     "leader_site",
-                         "tls_directory",   "max_datagram_bytes",
-                         "resources",       "protocol",
-                         "sites",           "nodes",
-                         "shards",          "permitted_sites",
-                         "controller",      "clients",
-                         "revoked_serials", "require_site_prefix"};
+const Names kRootKeys = {"format_version",
+                         "cluster_id",
+                         "shard_count",
+                         "leader_site",
+                         "tls_directory",
+                         "max_datagram_bytes",
+                         "resources",
+                         "protocol",
+                         "sites",
+                         "nodes",
+                         "shards",
+                         "permitted_sites",
+                         "controller",
+                         "clients",
+                         "revoked_serials",
+                         "require_site_prefix",
+                         "allow_all_without_grants"};
 const Names kResourceKeys = {"worker_threads", "frontend_threads", "memory_budget", "log_retention"};
 const Names kSiteKeys = {"name", "prefixes", "followers", "round_trips", "permitted_sites"};
 const Names kNodeKeys = {"name",           "site",           "peer_address",    "peer_listen",

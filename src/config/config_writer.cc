@@ -81,6 +81,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
   if (!config.access.revoked_serials.empty())
     text += format_entry("revoked_serials", config.access.revoked_serials);
   if (config.access.requires_site_prefix) text += "require_site_prefix = true\n";
+  if (config.access.allows_all_without_grants) text += "allow_all_without_grants = true\n";
   if (config.max_datagram_bytes) text += fmt::format("max_datagram_bytes = {}\n", *config.max_datagram_bytes);
   const NodeResources defaults = config.nodes.empty() ? NodeResources{} : config.nodes[0].resources;
   // Omitted, the thread counts and the memory budget follow the machine that reads the file.

@@ -119,6 +119,9 @@ struct Topology {
   // compute_fingerprint of the first version, if this is a later one.
   uint64_t original_fingerprint = 0;
   SplitTree splits;
+  // A node has loaded a grant, so a cluster file without any does not allow every certificate. Requires
+  // kVersion6.
+  bool requires_grants = false;
 
   // The buckets are the shards that the cluster was created with. All later shards result from their splits.
   size_t get_bucket_count() const { return shards.size() - splits.get_count(); }
@@ -154,6 +157,7 @@ struct Topology {
     visit(cluster_version);
     visit.set_version(cluster_version);
     visit(version, original_fingerprint, sites, nodes, shards, routes, splits);
+    if (visit.has_version(kVersion6)) visit(requires_grants);
   }
 };
 

@@ -1,7 +1,11 @@
 // Grants, revocation and reloads on running nodes.
+#include "admin/admin_credentials.h"
+#include "admin/topology_client.h"
 #include "base/check.h"
 #include "net/tls_context.h"
+#include "server/provisioning.h"
 #include "server/test_client.h"
+#include "storage/topology_file.h"
 #include "tideline/v1/replica.grpc.pb.h"
 
 namespace tideline {
@@ -32,6 +36,19 @@ class AccessTest : public testing::Test {
 
   absl::Status reload_node(const AccessRules& rules = {}, NodeId node = 0) {
     return cluster_.get_server(node).reload_access(rules);
+  }
+
+  grpc::Status describe_as_shop() {
+    v1::ClusterDescription description;
+    return v1::Tideline::NewStub(connect_shop())->Describe(make_context().get(), {}, &description);
+  }
+
+  Topology read_topology(NodeId node) {
+    const ClusterConfig& config = cluster_.get_config();
+    return read_topology_file(config.nodes[node].data_directory, config.cluster_id, {})
+        .value()
+        .value()
+        .topology;
   }
 
   void grant_shop(std::vector<std::string> read_prefixes, std::vector<std::string> write_prefixes) {
@@ -119,22 +136,65 @@ TEST_F(AccessTest, ReloadAppliesToOpenStreamsAndConnections) {
   EXPECT_THAT(status.error_message(), HasSubstr("none with the name \"shop\""));
 }
 
-TEST_F(AccessTest, DeletingTheLastGrantAllowsNothingUntilTheMarkerIsDeleted) {
+TEST_F(AccessTest, DeletingTheLastGrantAllowsNothingUntilTheClusterFileAllowsAll) {
   ASSERT_TRUE(reload_node({.grants = {{"shop", {"shop/"}}}}).ok());
   ASSERT_TRUE(reload_node({}).ok());
-  const auto describe_cluster = [&] {
-    v1::ClusterDescription description;
-    return v1::Tideline::NewStub(connect_shop())->Describe(make_context().get(), {}, &description);
-  };
   EXPECT_EQ(try_execute(connect_shop(), make_put("bank/a", "stolen")).error_code(), grpc::PERMISSION_DENIED);
+  ASSERT_TRUE(wait_until([&] { return read_topology(0).requires_grants; }));
   cluster_.stop_node(0);
   cluster_.start_node(0);
-  EXPECT_THAT(describe_cluster().error_message(), HasSubstr("delete the file grants_required"));
+  EXPECT_THAT(describe_as_shop().error_message(), HasSubstr("set allow_all_without_grants = true"));
 
-  cluster_.stop_node(0);
-  ASSERT_TRUE(fs::remove(cluster_.get_config().nodes[0].data_directory / "grants_required"));
-  cluster_.start_node(0);
-  EXPECT_TRUE(describe_cluster().ok());
+  ASSERT_TRUE(reload_node({.allows_all_without_grants = true}).ok());
+  EXPECT_TRUE(describe_as_shop().ok());
+  ASSERT_TRUE(reload_node({.grants = {kAdminGrant}, .allows_all_without_grants = true}).ok());
+  EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
+}
+
+TEST_F(AccessTest, FirstGrantsOfAnotherNodeApplyOnlyFromTheNextLoad) {
+  ASSERT_TRUE(reload_node({.grants = {kAdminGrant}}, 1).ok());
+  ASSERT_TRUE(wait_until([&] { return read_topology(0).requires_grants; }));
+  EXPECT_TRUE(describe_as_shop().ok());
+  ASSERT_TRUE(reload_node({}).ok());
+  EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
+}
+
+TEST_F(AccessTest, RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted) {
+  ASSERT_TRUE(reload_node({.grants = {kAdminGrant}}, 1).ok());
+  ASSERT_TRUE(reload_node({}, 1).ok());
+  ASSERT_TRUE(wait_until([&] { return read_topology(1).requires_grants; }));
+  for (const bool does_peer_answer : {true, false}) {
+    cluster_.stop_node(0);
+    fs::remove_all(cluster_.get_config().nodes[0].data_directory);
+    const auto fetch_topology = [&] {
+      return does_peer_answer ? std::optional(read_topology(1)) : std::nullopt;
+    };
+    ASSERT_TRUE(declare_data_lost(cluster_.get_config(), 0, fetch_topology).ok());
+    cluster_.start_node(0);
+    if (does_peer_answer) {
+      EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
+    } else {
+      EXPECT_TRUE(wait_until([&] { return describe_as_shop().error_code() == grpc::PERMISSION_DENIED; }));
+    }
+  }
+}
+
+TEST_F(AccessTest, GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized) {
+  cluster_.stop_all_nodes();
+  const ClusterConfig& config = cluster_.get_config();
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
+    fs::remove_all(config.nodes[node].data_directory);
+    ASSERT_TRUE(initialize_data_directory(config, node, {.newest = kVersion5}).ok());
+  }
+  cluster_.start_all_nodes();
+  ASSERT_TRUE(reload_node({.grants = {kAdminGrant}}).ok());
+  ASSERT_TRUE(reload_node({}).ok());
+  EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
+  EXPECT_EQ(read_topology(0).version, 1);
+
+  ASSERT_TRUE(reload_node({.allows_all_without_grants = true}).ok());
+  TopologyClient(config, make_admin_credentials(directory_, "test")).finalize_upgrade(kTestTimeout);
+  EXPECT_TRUE(wait_until([&] { return read_topology(2).requires_grants; }));
 }
 
 TEST_F(AccessTest, AnnouncedFeedAddressHasTheSizeOfAHostAndAPort) {

@@ -8,6 +8,7 @@
 #include "server/frontend/feed_directory.h"
 #include "server/frontend/stream_guard.h"
 #include "server/runtime/node_runtime.h"
+#include "storage/topology_file.h"
 
 namespace tideline::archive {
 namespace {
@@ -22,15 +23,21 @@ NodeConfig get_node_config(const ClusterConfig& config, const FeedAccess& access
   return config.nodes[config.get_node_id(access.node_name)];
 }
 
+// Returns the topology of `config` while the data directory of `node` has none.
+std::shared_ptr<const Topology> read_node_topology(const ClusterConfig& config, NodeId node) {
+  const auto saved = read_topology_file(config.nodes[node].data_directory, config.cluster_id, {});
+  return std::make_shared<const Topology>(saved.ok() && *saved ? (*saved)->topology : config.make_topology());
+}
+
 }  // namespace
 
 FeedAccess::FeedAccess(const ClusterConfig& config, NodeId node)
     : node_name(config.nodes[node].name),
       credentials(get_value_or_throw(authorizer.make_credentials(
           config, find_node_tls_files(config, node),
-          {config.nodes[node].data_directory, GrantMarker::Mode::kReadOnly},
+          [config, node] { return read_node_topology(config, node); },
           // An archiver offers nodes nothing, so it need not track their removals.
-          nullptr))) {}
+          Authorizer::NodeCallers::kRefused))) {}
 
 absl::Status FeedAccess::reload_rules(const AccessRules& rules) {
   return authorizer.reload_policy(rules, [](const TlsFiles& /*files*/) { return absl::OkStatus(); });

@@ -6,7 +6,6 @@
 #include "base/clock.h"
 #include "config/config_error.h"
 #include "config/files.h"
-#include "server/access/grant_marker.h"
 
 namespace tideline {
 namespace {
@@ -21,9 +20,9 @@ bool is_past_expiry(std::chrono::seconds expiry) {
 
 absl::StatusOr<std::shared_ptr<AccessPolicy>> AccessPolicy::load_policy(
     const AccessRules& rules, const std::optional<TlsFiles>& files,
-    const std::vector<std::string>& site_prefixes, bool requires_grants) {
+    const std::vector<std::string>& site_prefixes) {
   auto policy = std::make_shared<AccessPolicy>();
-  policy->requires_grants_ = requires_grants || !rules.grants.empty();
+  policy->allows_all_without_grants_ = rules.allows_all_without_grants;
   std::optional<PrefixSet> required_prefixes;
   if (rules.requires_site_prefix) {
     required_prefixes.emplace(site_prefixes);
@@ -49,7 +48,8 @@ absl::StatusOr<std::shared_ptr<AccessPolicy>> AccessPolicy::load_policy(
 }
 
 absl::StatusOr<std::shared_ptr<const Permissions>> AccessPolicy::find_permissions(
-    const std::optional<CertificateIdentity>& identity, std::optional<CertificateRole> required_role) const {
+    const std::optional<CertificateIdentity>& identity, std::optional<CertificateRole> required_role,
+    bool requires_grants) const {
   if (tls_context_ == nullptr) return default_permissions_;
   if (!identity && !required_role)
     return absl::PermissionDeniedError("the caller's certificate has no name tideline://ROLE/NAME");
@@ -59,14 +59,16 @@ absl::StatusOr<std::shared_ptr<const Permissions>> AccessPolicy::find_permission
         fmt::format("this call requires a certificate with the role {}, but the caller has the role {}",
                     get_role_name(*required_role), identity ? get_role_name(identity->role) : "none"));
   }
-  if (!requires_grants_ || identity->role == CertificateRole::kNode) return default_permissions_;
+  const bool allows_all = permissions_by_name_.empty() && (!requires_grants || allows_all_without_grants_);
+  if (allows_all || identity->role == CertificateRole::kNode) return default_permissions_;
   const auto entry = permissions_by_name_.find(identity->name);
   if (entry != permissions_by_name_.end()) return entry->second;
   if (permissions_by_name_.empty()) {
-    return absl::PermissionDeniedError(fmt::format(
-        "the cluster file no longer has [[clients]], so {:?} has no grant; add one, or else allow every "
-        "certificate: delete the file {} in the node's data directory, and restart it",
-        identity->name, GrantMarker::kFileName));
+    return absl::PermissionDeniedError(
+        fmt::format("the cluster has had grants, but this cluster file has no [[clients]], so {:?} has no "
+                    "grant; add one, "
+                    "or set allow_all_without_grants = true to allow every certificate",
+                    identity->name));
   }
   return absl::PermissionDeniedError(
       fmt::format("the cluster file has [[clients]], but none with the name {:?}", identity->name));

@@ -17,15 +17,17 @@ namespace tideline {
 // Thread-safe.
 class AccessPolicy {
  public:
-  // Fails if `files` are unusable, or if `rules` need them and there are none. With TLS and
-  // `requires_grants`, a name without a grant gets nothing even if `rules` have no grant at all.
+  // Fails if `files` are unusable, or if `rules` need them and there are none.
   static absl::StatusOr<std::shared_ptr<AccessPolicy>> load_policy(
       const AccessRules& rules, const std::optional<TlsFiles>& files,
-      const std::vector<std::string>& site_prefixes, bool requires_grants);
+      const std::vector<std::string>& site_prefixes);
 
   // Returns null if nothing restricts the caller. Without `required_role`, every role is accepted.
+  // With TLS and `requires_grants`, rules without any grant allow nothing, unless they have
+  // allows_all_without_grants.
   absl::StatusOr<std::shared_ptr<const Permissions>> find_permissions(
-      const std::optional<CertificateIdentity>& identity, std::optional<CertificateRole> required_role) const;
+      const std::optional<CertificateIdentity>& identity, std::optional<CertificateRole> required_role,
+      bool requires_grants) const;
 
   // The others need TLS.
   const PemTexts& get_texts() const { return texts_; }
@@ -42,7 +44,7 @@ class AccessPolicy {
   absl::flat_hash_map<std::string, std::shared_ptr<const Permissions>> permissions_by_name_;
   // Those of every caller of a cluster without grants.
   std::shared_ptr<const Permissions> default_permissions_;
-  bool requires_grants_ = false;
+  bool allows_all_without_grants_ = false;
   std::mutex mutex_;
   // By the PEM text of a verified chain. A verification costs as much as many calls.
   absl::flat_hash_map<std::string, std::chrono::seconds> expiries_;

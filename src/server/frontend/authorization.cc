@@ -17,15 +17,14 @@ bool is_node_removed(const Topology& topology, const std::string& node_name) {
 }
 
 absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> Authorizer::make_credentials(
-    const ClusterConfig& config, const std::optional<TlsFiles>& files, GrantMarker grant_marker,
-    RemovalPredicate is_removed) {
+    const ClusterConfig& config, const std::optional<TlsFiles>& files, TopologyGetter get_topology,
+    NodeCallers node_callers) {
   files_ = files;
-  grant_marker_ = std::move(grant_marker);
-  is_removed_ = std::move(is_removed);
+  get_topology_ = std::move(get_topology);
+  node_callers_ = node_callers;
   const Topology topology = config.make_topology();
   for (const Topology::Route& route : topology.routes) site_prefixes_.push_back(route.prefix);
-  const auto policy =
-      AccessPolicy::load_policy(config.access, files_, site_prefixes_, grant_marker_.is_set());
+  const auto policy = AccessPolicy::load_policy(config.access, files_, site_prefixes_);
   if (!policy.ok()) return policy.status();
   set_policy(*policy, config.access);
   if (!files) return grpc::InsecureServerCredentials();
@@ -36,7 +35,7 @@ absl::Status Authorizer::reload_policy(const AccessRules& rules,
                                        absl::FunctionRef<absl::Status(const TlsFiles&)> reload_others) {
   std::optional<TlsFiles> files = files_;
   if (files) files->revoked_serials = rules.revoked_serials;
-  const auto policy = AccessPolicy::load_policy(rules, files, site_prefixes_, grant_marker_.is_set());
+  const auto policy = AccessPolicy::load_policy(rules, files, site_prefixes_);
   if (!policy.ok()) return policy.status();
   if (files) {
     if (const absl::Status status = (*policy)->verify_own_chain(); !status.ok()) {
@@ -51,10 +50,21 @@ absl::Status Authorizer::reload_policy(const AccessRules& rules,
 }
 
 void Authorizer::set_policy(std::shared_ptr<AccessPolicy> policy, const AccessRules& rules) {
-  if (!rules.grants.empty()) grant_marker_.set_marker();
+  const std::shared_ptr<const Topology> topology = get_topology_();
   const std::lock_guard lock(mutex_);
+  if (!rules.grants.empty() || topology->requires_grants) requires_grants_ = true;
+  is_topology_pending_ = node_callers_ == NodeCallers::kAccepted && topology->version == 0;
   policy_ = std::move(policy);
   ++policy_version_;
+}
+
+bool Authorizer::requires_grants() const {
+  if (!is_topology_pending_) return requires_grants_;
+  const std::shared_ptr<const Topology> topology = get_topology_();
+  const std::lock_guard lock(mutex_);
+  if (topology->requires_grants && !requires_grants_.exchange(true)) ++policy_version_;
+  if (topology->version > 0) is_topology_pending_ = false;
+  return requires_grants_;
 }
 
 std::shared_ptr<AccessPolicy> Authorizer::get_policy(CallerAccess& access) const {
@@ -66,12 +76,13 @@ std::shared_ptr<AccessPolicy> Authorizer::get_policy(CallerAccess& access) const
 absl::Status Authorizer::check_identity(const AccessPolicy& policy,
                                         const std::optional<CertificateIdentity>& identity, RequiredRole role,
                                         CallerAccess& access) const {
-  auto permissions = policy.find_permissions(identity, role);
+  auto permissions = policy.find_permissions(identity, role, requires_grants());
   if (!permissions.ok()) return permissions.status();
   if (identity && identity->role == CertificateRole::kNode) {
     access.policy_version = 0;
-    if (!is_removed_) return absl::PermissionDeniedError("this server has no call for the role node");
-    if (is_removed_(identity->name)) {
+    if (node_callers_ == NodeCallers::kRefused)
+      return absl::PermissionDeniedError("this server has no call for the role node");
+    if (is_node_removed(*get_topology_(), identity->name)) {
       return absl::PermissionDeniedError(fmt::format(
           "node {} was removed from the cluster; add the machine under a new name", identity->name));
     }

@@ -11,7 +11,6 @@
 #include <mutex>
 
 #include "server/access/audit_log.h"
-#include "server/access/grant_marker.h"
 #include "server/access/permissions.h"
 
 namespace tideline {
@@ -44,13 +43,15 @@ bool is_node_removed(const Topology& topology, const std::string& node_name);
 // All methods but make_credentials are thread-safe.
 class Authorizer {
  public:
-  using RemovalPredicate = std::function<bool(const std::string& node_name)>;
+  using TopologyGetter = std::function<std::shared_ptr<const Topology>()>;
+  enum class NodeCallers { kRefused, kAccepted };
 
   // Returns the credentials of a server whose callers this object checks. Without `files`, callers have no
-  // identities, and every call is permitted. If `is_removed` is null, all nodes are refused.
+  // identities, and every call is permitted. `get_topology` returns the latest topology that the process
+  // knows.
   absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
-      const ClusterConfig& config, const std::optional<TlsFiles>& files, GrantMarker grant_marker,
-      RemovalPredicate is_removed);
+      const ClusterConfig& config, const std::optional<TlsFiles>& files, TopologyGetter get_topology,
+      NodeCallers node_callers);
   // Reads the certificates again, and applies them and `rules` to all further checks. If they are invalid or
   // `reload_others` fails, nothing changes.
   absl::Status reload_policy(const AccessRules& rules,
@@ -72,6 +73,10 @@ class Authorizer {
     return access.policy_version == policy_version_ && !access.has_expired();
   }
 
+  // True if this process has loaded a grant, or if Topology::requires_grants was set at a load. A flag that
+  // is set later waits for the next load, because the first grants reach the nodes one at a time.
+  bool requires_grants() const;
+
   // Logs at most one denial of `caller` per minute.
   void record_denial(const std::string& caller, const grpc::ServerContextBase& context,
                      const std::string& cause);
@@ -88,13 +93,17 @@ class Authorizer {
 
   std::optional<TlsFiles> files_;
   std::vector<std::string> site_prefixes_;
-  GrantMarker grant_marker_;
-  RemovalPredicate is_removed_;
+  TopologyGetter get_topology_;
+  NodeCallers node_callers_ = NodeCallers::kRefused;
   std::shared_ptr<ReloadableCredentials> credentials_;
-  // Guards `policy_`, and changes of `policy_version_`.
+  // Guards `policy_`, and changes of the three members after it.
   mutable std::mutex mutex_;
   std::shared_ptr<AccessPolicy> policy_;
-  std::atomic<uint64_t> policy_version_ = 0;
+  mutable std::atomic<uint64_t> policy_version_ = 0;
+  mutable std::atomic<bool> requires_grants_ = false;
+  // A node that was rebuilt while no peer answered has no stored topology at its first load, so the first one
+  // that it learns applies to that load.
+  mutable std::atomic<bool> is_topology_pending_ = false;
   RepeatFilter denial_filter_;
 };
 

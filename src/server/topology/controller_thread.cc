@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/frontend/authorization.h"
 #include "server/logging.h"
 
 namespace tideline {
@@ -54,9 +55,11 @@ std::vector<bool> list_absent_nodes(const Topology& topology, NodeId own_node,
 
 }  // namespace
 
-ControllerThread::ControllerThread(const NodeMonitor& monitor, TopologyChanger& changer)
+ControllerThread::ControllerThread(const NodeMonitor& monitor, TopologyChanger& changer,
+                                   const Authorizer& authorizer)
     : runtime_(monitor.get_runtime()),
       changer_(changer),
+      authorizer_(authorizer),
       node_(runtime_.get_options().node),
       reporter_(monitor),
       absences_(runtime_.get_config().controller.repair_delay),
@@ -99,6 +102,17 @@ void ControllerThread::run_iteration(const Topology& topology) {
   } else if (controller_node == node_) {
     read_topology_if_due((*workers)[runtime_.get_worker_index(0)]);
   }
+  if (controller_node != kNoNode) store_grant_requirement(topology);
+}
+
+void ControllerThread::store_grant_requirement(const Topology& topology) {
+  if (!authorizer_.requires_grants() || topology.requires_grants || topology.cluster_version < kVersion6)
+    return;
+  const auto require_grants = [](Topology& latest) {
+    latest.requires_grants = true;
+    return absl::OkStatus();
+  };
+  log_failure(changer_.change_topology(require_grants, read_monotonic_clock() + kChangeTimeout));
 }
 
 void ControllerThread::read_topology_if_due(const WorkerStatus& worker) {

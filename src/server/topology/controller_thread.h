@@ -12,10 +12,12 @@
 
 namespace tideline {
 
+class Authorizer;
+
 class ControllerThread {
  public:
-  // `monitor` has started. Both arguments must outlive this object.
-  ControllerThread(const NodeMonitor& monitor, TopologyChanger& changer);
+  // `monitor` has started. All arguments must outlive this object.
+  ControllerThread(const NodeMonitor& monitor, TopologyChanger& changer, const Authorizer& authorizer);
 
   // Returns none unless the controller runs on this node. Thread-safe.
   std::optional<ControllerStatus> get_status(const Topology& topology) const;
@@ -31,11 +33,14 @@ class ControllerThread {
   void store_step(const Topology& topology, const ControllerStep& step);
   // Adopts a change whose caller got no answer. `worker` has the replica of shard 0.
   void read_topology_if_due(const WorkerStatus& worker);
+  // Sets Topology::requires_grants if this node requires grants and the cluster version has that field.
+  void store_grant_requirement(const Topology& topology);
   // Logs a failed change or read of the topology, unless the last one had the same cause.
   void log_failure(const absl::Status& status);
 
   NodeRuntime& runtime_;
   TopologyChanger& changer_;
+  const Authorizer& authorizer_;
   const NodeId node_;
   LoadReporter reporter_;
   // The links at the last iteration.

@@ -88,7 +88,7 @@ class TopologyService final : public v1::TopologyAdmin::Service {
       : runtime_(monitor.get_runtime()),
         authorizer_(authorizer),
         changer_(runtime_),
-        controller_(monitor, changer_),
+        controller_(monitor, changer_, authorizer),
         announcer_(runtime_) {}
 
   grpc::Status GetTopology(grpc::ServerContext* context, const v1::GetTopologyRequest* request,
