@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -188,16 +189,21 @@ def initialize_cluster_again(cluster):
     """Replace the cluster with an empty one that has the same cluster id."""
     cluster.run_command("cluster", "down", "--force")
     shutil.rmtree(cluster.directory / "data")
+    config_file = cluster.directory / "cluster.toml"
+    names = [node["name"] for node in tomllib.loads(config_file.read_text())["nodes"]]
+    arguments = ["init", "--config", config_file, "--node", *names]
+    subprocess.run([BUILD_DIRECTORY / "tideline", *arguments], check=True)
     cluster.run_command("cluster", "up")
 
 
 def test_interrupted_import_skips_no_batch_of_an_earlier_cluster(tmp_path):
-    # The last batch has only the partition "last/1".
+    # With --endpoint, the last batch has only the partition "last/1".
     path = tmp_path / "accounts.csv"
     accounts = write_accounts(path, "again/", 500)
     path.write_text(path.read_text() + "last/1,1\n")
     with run_cluster(tmp_path, "--tls", *FAST_OPTIONS) as cluster:
-        cluster.run_command("import", accounts, *COLUMNS, "--endpoint", cluster.endpoints[0])
+        target = ["--endpoint", cluster.endpoints[0], "--tls-dir", cluster.directory / "tls"]
+        subprocess.run([BUILD_DIRECTORY / "tideline", "import", accounts, *COLUMNS, *target], check=True)
         initialize_cluster_again(cluster)
         cluster.set_grant([""], ["last/"])
 

@@ -23,6 +23,12 @@ TEST(AccessRulesTest, ReadsAndWritesAllRules) {
   EXPECT_EQ(parse_rules("").access, AccessRules());
 }
 
+TEST(AccessRulesTest, ReadsAndWritesAllowAllWithoutGrants) {
+  const ClusterConfig config = parse_rules("allow_all_without_grants = true");
+  EXPECT_EQ(config.access, AccessRules{.allows_all_without_grants = true});
+  EXPECT_EQ(parse_cluster_config(format_cluster_config(config), "cluster.toml").access, config.access);
+}
+
 TEST(AccessRulesTest, ReadsTheIssuerOfASerialNumber) {
   EXPECT_THAT(parse_rules("revoked_serials = ['0a:1b/01f0']").access.revoked_serials,
               testing::ElementsAre("A1B/1F0"));
