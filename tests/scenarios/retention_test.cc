@@ -212,14 +212,14 @@ TEST_F(Retention, EarlierPlainItemPreventsTheRetentionOfItsPrefixUntilItIsInclud
 TEST_F(Retention, PlainWriteThatRacesWithThePolicyIsRejectedOrKept) {
   size_t committed_count = 0;
   RetentionPolicy policy;
-  constexpr int kRoundCount = 20;
+  constexpr int kRoundCount = 80;
   for (int round = 0; round < kRoundCount; ++round) {
     const std::string prefix = "history/" + std::to_string(round) + "/";
     policy.history.push_back({prefix, kRetentionUs});
     policy.version = ++policy_version_;
     policy.start_clock = get_wall_clock();
     cluster_->request_retention(kVirginia, {policy});
-    run_for(round * 20ms);
+    run_for(round * 5ms);
     const std::string answer = write_item(make_put(tokyo_wallet_.with_item(make_timed_item(prefix)), 1));
     ASSERT_THAT(answer, testing::AnyOf("committed", "rejected reserved_item at 0"));
     committed_count += answer == "committed";

@@ -114,7 +114,8 @@ std::optional<RetentionWorkload::Send> RetentionWorkload::make_final_read() {
   return record_send({SentRequest::Kind::kFinalRead, checked_group_count_}, std::move(read));
 }
 
-void RetentionWorkload::record_answer(size_t send_index, const Answer& answer, uint64_t wall_clock) {
+void RetentionWorkload::record_answer(size_t send_index, const Answer& answer,
+                                      std::optional<uint64_t> wall_clock) {
   answer_time_ = wall_clock;
   const auto [kind, subject, send_time] = sends_[send_index];
   if (kind == SentRequest::Kind::kPayment) return check_payment(sends_[send_index], answer);
@@ -128,7 +129,7 @@ bool RetentionWorkload::may_have_expired(const Payment& payment, uint64_t stamp_
                                          const Answer& answer) const {
   const std::multiset<uint64_t>& send_times = payment.effective_send_times;
   return is_older(stamp_clock, duration_us, answer) ||
-         (!send_times.empty() && *send_times.begin() + duration_us < answer_time_);
+         (answer_time_ && !send_times.empty() && *send_times.begin() + duration_us < *answer_time_);
 }
 
 void RetentionWorkload::check_payment(const SentRequest& send, const Answer& answer) {

@@ -45,8 +45,9 @@ class RetentionWorkload {
   // Returns a read of payments whose effects have not been checked, or none if all have. The driver repeats
   // it until then, after the last make_send.
   std::optional<Send> make_final_read();
-  // Takes a final answer. A send without one has an unknown outcome. `wall_clock` is as in make_send.
-  void record_answer(size_t send_index, const Answer& answer, uint64_t wall_clock);
+  // Takes a final answer. A send without one has an unknown outcome. `wall_clock` is as in make_send. It is
+  // absent if no node's clock has been wrong, so that only stamps can justify an expiry.
+  void record_answer(size_t send_index, const Answer& answer, std::optional<uint64_t> wall_clock);
 
   // Returns the first violation, or an empty string.
   const std::string& get_violation() const { return violation_; }
@@ -101,7 +102,7 @@ class RetentionWorkload {
   std::deque<Payment> payments_;
   std::vector<SentRequest> sends_;
   // The true time of day of the answer that is being checked.
-  uint64_t answer_time_ = 0;
+  std::optional<uint64_t> answer_time_;
   size_t checked_group_count_ = 0;
   uint64_t expired_count_ = 0;
   std::string violation_;

@@ -35,6 +35,14 @@ uint64_t RetentionDriver::get_wall_clock() const {
   return cluster_.get_node(0).get_clock().get_true_wall_clock().count();
 }
 
+std::optional<uint64_t> RetentionDriver::get_answer_time() const {
+  // A fault's offset of a wall clock lasts until the end of the run.
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.get_clock().get_wall_clock() != get_wall_clock()) return get_wall_clock();
+  }
+  return std::nullopt;
+}
+
 void RetentionDriver::send_request() {
   submit_send(workload_.make_send(get_wall_clock()));
   environment_.scheduler.schedule_task(tasks_, environment_.random.draw_duration(kMaxSendInterval),
@@ -117,11 +125,10 @@ void RetentionDriver::end_retention() {
 
 SendHandle RetentionDriver::submit_send(const checker::RetentionWorkload::Send& outgoing) {
   const auto gateway = static_cast<NodeId>(environment_.random.draw_index(cluster_.get_nodes().size()));
-  return cluster_.submit_transaction(gateway, outgoing.transaction,
-                                     [this, index = outgoing.index](const Send& send) {
-                                       if (send.final)
-                                         workload_.record_answer(index, send.final->answer, get_wall_clock());
-                                     });
+  return cluster_.submit_transaction(
+      gateway, outgoing.transaction, [this, index = outgoing.index](const Send& send) {
+        if (send.final) workload_.record_answer(index, send.final->answer, get_answer_time());
+      });
 }
 
 uint64_t RetentionDriver::finish_and_check() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "checker/retention_workload.h"
 #include "protocol/records/records.h"
@@ -25,6 +26,8 @@ class RetentionDriver {
 
  private:
   uint64_t get_wall_clock() const;
+  // Returns the argument `wall_clock` of RetentionWorkload::record_answer.
+  std::optional<uint64_t> get_answer_time() const;
   void send_request();
   // Calls `handle_record` with the applied record and the clock of the leader of `shard`, if it has one.
   void read_retention(ShardId shard,
