@@ -13,5 +13,6 @@ so that it does not keep the budget exhausted for other reads.
 a budget of 256 MiB, still fails. That node has 8.7 MB of write buffers: with values of 60 kB, the first failure came after 4 s instead of 2, when the retained versions had reached 8 MB.
 A view frozen at the cut would need no later buffers. It was not built: the row cache, the horizons of expiry and the gateway's choice of a clock
 all assume that the readable clocks have no gap, and a mistake there gives wrong answers.
+`StalenessWithEviction.ExpectedFailureOfAReadOfALiveAndAStalledShard` shows the failure. Its simulated stores drop their versions at every checkpoint, in place of a count of bytes.
 
 **Cost.** During an outage, stores use their whole budget for versions once, and a purge waits for it.

@@ -7,6 +7,7 @@ The same happens to a body that depends on a clock or on random numbers.
 
 **Verdict.** It is no wrong answer, and stays. An id conflict is neither a commit nor a failure, its `stored_result` is the commit, and nothing is paid twice.
 `test_repeat_without_the_stored_reads_reports_the_commit_and_pays_once` shows that.
+The case of the narrow grant is known issue 266, and `test_repeat_under_a_narrow_grant_returns_the_commit` is expected to fail.
 
 | Option | Why not |
 |---|---|

@@ -179,6 +179,22 @@ TEST(RetryTest, PacerResendsOncePerConfirmationAfterRefusalsEnd) {
   EXPECT_FALSE(pacer.permit_resend(256));
 }
 
+// Known issue 250. Beside 256 new requests in flight, refused ones wait for as long as the overload lasts.
+TEST(RetryTest, ExpectedFailureOfPacerAtFourPercentRefusals) {
+  ResendPacer pacer;
+  const auto count_resends = [&](int send_count) {
+    int resend_count = 0;
+    for (int index = 0; index < send_count; ++index) {
+      index % 25 == 0 ? pacer.record_refusal() : pacer.record_confirmation();
+      resend_count += pacer.permit_resend(ResendPacer::kMaxExemptRequestCount) ? 1 : 0;
+    }
+    return resend_count;
+  };
+  // These use up the initial credit.
+  ASSERT_GT(count_resends(10'000), 0);
+  EXPECT_EQ(count_resends(100'000), 0);
+}
+
 TEST(RetryTest, AbortedLookUpIsUnknown) {
   FakeNode node({Answers{make_abort(v1::UNAVAILABLE)}, Answers{make_answer(v1::NOT_FOUND)}});
   Client client(make_options({node.get_address()}));

@@ -70,3 +70,12 @@ def test_repeat_without_the_stored_reads_reports_the_commit_and_pays_once(cluste
     repeat = pay_order(client, "virginia/cat")
     assert isinstance(repeat, IdConflict) and isinstance(repeat.stored_result, Committed)
     assert client.execute(Transaction().get("virginia/cat", "balance")).require_commit().values[0] == 90
+
+
+def test_repeat_under_a_narrow_grant_returns_the_commit(cluster, client, request):
+    cluster.set_grant(["virginia/", "oregon/"], ["virginia/"])
+    deposit_money(client, "virginia/dan")
+    pay_order(client, "virginia/dan").require_commit()
+    repeat = pay_order(client, "virginia/dan")
+    request.applymarker(pytest.mark.xfail(reason="bug 266: the node withholds the stored reads", strict=True))
+    assert isinstance(repeat, Committed)

@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 
+import pytest
 from fake_node import FakeNode
 
 from tideline import Aborted, AsyncClient, Client, Transaction, Unknown, _blocking_client
@@ -75,3 +76,30 @@ def test_close_does_not_wait_for_a_blocked_write(monkeypatch) -> None:
         assert isinstance(future.result(0), Unknown) and not has_finished.is_set()
         may_finish.set()
         client._thread.join()
+
+
+def test_async_close_does_not_wait_for_a_blocked_write(monkeypatch, request) -> None:
+    has_started, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def write_batch(stream, batch):
+        """Like a write of grpcio that waits for TCP, this outlasts the cancellation of its call."""
+        has_started.set()
+        await may_finish.wait()
+
+    async def close_during_write(node: FakeNode) -> bool:
+        """Return whether close has returned before the end of the write."""
+        client = AsyncClient(node.address)
+        execution = asyncio.create_task(client.execute(WRITE, timeout=120, request_id="order-1"))
+        await asyncio.wait_for(has_started.wait(), 120)
+        closing = asyncio.create_task(client.close())
+        assert isinstance(await execution, Unknown)
+        finished_tasks, _ = await asyncio.wait([closing], timeout=4 * _blocking_client._WRITE_CLOSE_TIMEOUT)
+        may_finish.set()
+        await closing
+        return bool(finished_tasks)
+
+    monkeypatch.setattr(Stream, "_write_batch", write_batch)
+    with FakeNode() as node:
+        has_closed_during_write = asyncio.run(close_during_write(node))
+    request.applymarker(pytest.mark.xfail(reason="bug 267: AsyncClient.close awaits the write", strict=True))
+    assert has_closed_during_write

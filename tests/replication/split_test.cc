@@ -61,6 +61,28 @@ TEST_F(Split, ExpectedFailureIfAnotherShardFailsDuringThePause) {
   EXPECT_EQ(cluster_->find_leader(kChild), kNoNode);
 }
 
+// The copies of a child are created up to several hundred milliseconds apart.
+class SplitWithSlowForks : public Split {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    Split::configure_cluster(spec);
+    spec.disk.max_checkpoint_time = 800ms;
+  }
+};
+
+// Known issue 248. Without a fault, each child should need one election. About one in ten needs two.
+TEST_F(SplitWithSlowForks, ExpectedFailureOfTheFirstElectionOfAChild) {
+  bool has_election_failed = false;
+  for (ShardId child = kChild; child < kChild + 60 && !has_election_failed; ++child) {
+    const auto election_count = get_counters().elections;
+    request_split(child % kSiteCount);
+    wait_until([&] { return cluster_->find_leader(child) != kNoNode; });
+    has_election_failed = get_counters().elections > election_count + 1;
+    run_for(3s);
+  }
+  EXPECT_TRUE(has_election_failed);
+}
+
 TEST_F(Split, APartitionTakesItsRowsAndRequestIdsToAnotherRegion) {
   ASSERT_EQ(execute_request(kVirginia, make_payment(), "payment"), "committed");
   request_split(virginia_wallet_);

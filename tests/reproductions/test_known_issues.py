@@ -102,7 +102,7 @@ def test_table_lists_every_script_once():
 def test_scenarios_of_the_table_exist():
     source = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("tests/*/*.cc"))
     for name in sum(TABLE["scenarios"].values(), []):
-        assert f"TEST_F({name.replace('.', ', ')})" in source
+        assert re.search(rf"^TEST(_F)?\({name.replace('.', ', ')}\)", source, re.M), name
 
 
 def test_python_tests_of_the_table_exist():

@@ -40,26 +40,47 @@ class StalenessWithWorkers : public Staleness {
     Staleness::configure_cluster(spec);
     spec.worker_counts.assign(kSiteCount, 3);
   }
+  // Of the shards with a copy in Tokyo, that of Oregon stalls, and that of Tokyo continues to write
+  // checkpoints.
+  void write_in_minority() {
+    for (const NodeId node : {kTokyo, kSingapore}) {
+      for (const NodeId peer : {kVirginia, kOregon, kFrankfurt}) {
+        block_link(node, peer);
+        block_link(peer, node);
+      }
+    }
+    run_for(200ms);
+    run_sends(100, 100ms, [&](int) { return submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1)}); });
+    run_for(1s);
+  }
 };
 
-// Of the shards with a copy in Tokyo, that of Oregon stalls, and that of Tokyo continues to write
-// checkpoints.
 TEST_F(StalenessWithWorkers, MinorityServesALiveAndAStalledShardTogether) {
-  for (const NodeId node : {kTokyo, kSingapore}) {
-    for (const NodeId peer : {kVirginia, kOregon, kFrankfurt}) {
-      block_link(node, peer);
-      block_link(peer, node);
-    }
-  }
-  run_for(200ms);
-  run_sends(100, 100ms, [&](int) { return submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1)}); });
-  run_for(1s);
+  write_in_minority();
   ASSERT_EQ(read_snapshot(kTokyo, {.mode = ReadMode::kLocal}, {make_get(tokyo_wallet_)}), "snapshot 200");
   for (const NodeId gateway : {kTokyo, kSingapore}) {
     EXPECT_EQ(read_snapshot(gateway, {.mode = ReadMode::kLocal, .max_staleness_ms = 60'000},
                             {make_get(tokyo_wallet_), make_get(oregon_wallet_)}),
               "snapshot 100 100");
   }
+}
+
+// Every checkpoint drops the earlier versions, as on a node whose write buffers exceed their budget.
+class StalenessWithEviction : public StalenessWithWorkers {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    StalenessWithWorkers::configure_cluster(spec);
+    spec.disk.version_eviction_rate = 1;
+  }
+};
+
+// Known issue 231. With a fix, the last read returns "snapshot 100 100".
+TEST_F(StalenessWithEviction, ExpectedFailureOfAReadOfALiveAndAStalledShard) {
+  write_in_minority();
+  const ReadOptions options{.mode = ReadMode::kLocal, .max_staleness_ms = 60'000};
+  ASSERT_EQ(read_snapshot(kTokyo, options, {make_get(tokyo_wallet_)}), "snapshot 200");
+  ASSERT_EQ(read_snapshot(kTokyo, options, {make_get(oregon_wallet_)}), "snapshot 100");
+  EXPECT_EQ(read_snapshot(kTokyo, options, {make_get(tokyo_wallet_), make_get(oregon_wallet_)}), "too_stale");
 }
 
 TEST_F(Staleness, HoldsAcrossASuspend) {
