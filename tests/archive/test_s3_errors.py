@@ -80,6 +80,15 @@ def test_a_prune_keeps_the_instants_whose_objects_are_offline(cluster, server, d
     assert keys <= set(server.objects)
 
 
+def test_a_stop_fails_if_the_tables_of_the_only_base_are_offline(cluster, server):
+    with run_archiver(cluster, URL, name="offline") as archiver:
+        wait_until(lambda: read_status(URL)["restorable"])
+        with server.lock:
+            server.offline_keys = {key for key in server.objects if "/table/" in key}
+        stop_archiver(archiver, expected_status=1)
+        assert "storage class" in archiver.read_log()
+
+
 def test_an_archiver_writes_nothing_to_a_deleted_archive(cluster, server, tmp_path):
     with run_archiver(cluster, URL, name="deleted") as archiver, connect_client(cluster) as client:
         wait_until(lambda: read_status(URL)["restorable"])

@@ -4,6 +4,7 @@
 
 #include "archive/archive_error.h"
 #include "archive/backup/task_retries.h"
+#include "archive/format/base_checks.h"
 #include "archive/maintenance/failure_reports.h"
 #include "archive/maintenance/prune.h"
 #include "base/clock.h"
@@ -214,8 +215,27 @@ void Archiver::drain_logs() {
     if (state.progress != previous_progress) progress_time = read_monotonic_clock();
   }
   if (clock_error) throw std::runtime_error(*clock_error);
-  run_in_parallel(state.needed_shards.size(), kRequestThreadCount,
-                  [&](size_t index) { state.needed_shards[index]->check_restorable(clock); });
+  check_restorable(state.needed_shards, clock);
+}
+
+void Archiver::check_restorable(const std::vector<const ShardArchiver*>& shards, uint64_t clock) {
+  const std::vector<ObjectInfo> tables = archive_.list_tables();
+  std::set<ShardId> unverified_shards;
+  std::mutex mutex;
+  run_in_parallel(shards.size(), kRequestThreadCount, [&](size_t index) {
+    if (shards[index]->check_newest_base(clock, tables)) return;
+    const std::lock_guard lock(mutex);
+    unverified_shards.insert(shards[index]->get_shard());
+  });
+  if (unverified_shards.empty()) return;
+  // The catalog of the whole archive takes much longer to list.
+  Catalog catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
+  const std::vector<std::string> problems = mark_unreadable_bases(archive_, catalog, clock);
+  for (const ShardId shard : unverified_shards) {
+    if (shard < catalog.shards.size() && catalog.find_base(shard, clock, clock)) continue;
+    throw_error("shard {} has no base that a restore can use{}", shard,
+                problems.empty() ? "" : "; " + problems.front());
+  }
 }
 
 }  // namespace tideline::archive

@@ -42,6 +42,8 @@ class Archiver {
     uint64_t progress = 0;
   };
   DrainState review_drain(uint64_t clock);
+  // Throws unless the archive restores each of `shards` at `clock` or later.
+  void check_restorable(const std::vector<const ShardArchiver*>& shards, uint64_t clock);
 
   const ArchiverOptions options_;
   ReplicaClient& client_;

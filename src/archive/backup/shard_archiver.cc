@@ -4,7 +4,7 @@
 
 #include "archive/archive_error.h"
 #include "archive/clock_text.h"
-#include "archive/format/catalog.h"
+#include "archive/format/base_checks.h"
 #include "base/clock.h"
 
 namespace tideline::archive {
@@ -157,7 +157,7 @@ Duration ShardArchiver::renew_base(const std::stop_token& stop_token) {
   return kIdleDelay;
 }
 
-void ShardArchiver::check_restorable(uint64_t clock) const {
+bool ShardArchiver::check_newest_base(uint64_t clock, const std::vector<ObjectInfo>& tables) const {
   std::vector<BaseName> bases = archive_.list_bases(shard_);
   // A child starts from the base of its parent.
   const bool is_child = shard_ >= archive_.get_shard_map().shard_count;
@@ -168,13 +168,12 @@ void ShardArchiver::check_restorable(uint64_t clock) const {
   const auto leads_to_clock = [&](const BaseName& base) {
     return catalog.find_resolved_clock(base) >= std::max(clock, base.clock + 1);
   };
-  if (std::ranges::any_of(catalog.bases, leads_to_clock)) return;
+  const auto base = std::find_if(catalog.bases.rbegin(), catalog.bases.rend(), leads_to_clock);
+  if (base != catalog.bases.rend()) return is_readable_base(archive_, tables, *base);
   if (!is_child || catalog.find_first_resolved_clock() < clock)
     throw_error("no base of shard {} has an archived log without a gap up to {}", shard_,
                 format_clock(clock));
-  const Catalog full_catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
-  if (shard_ >= full_catalog.shards.size() || !full_catalog.find_inherited_base(shard_))
-    throw_error("shard {} has no base, and no base of its parent leads to its split", shard_);
+  return false;
 }
 
 }  // namespace tideline::archive

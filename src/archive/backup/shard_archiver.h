@@ -37,8 +37,9 @@ class ShardArchiver {
   const std::vector<ShardId>& get_drained_children() const { return drained_children_; }
   // Changes whenever the spooled or the archived log resolves a later clock.
   uint64_t get_progress() const { return copied_clock_ + uploaded_clock_; }
-  // Throws unless the archive restores this shard at `clock` or later.
-  void check_restorable(uint64_t clock) const;
+  // Returns true if the newest base restores this shard at `clock` or later, and false if that needs an older
+  // base or that of an ancestor. Throws if the log has a gap. `tables` is the result of list_tables.
+  bool check_newest_base(uint64_t clock, const std::vector<ObjectInfo>& tables) const;
 
  private:
   // Returns the index of the first replica on this archiver's nodes, or none.

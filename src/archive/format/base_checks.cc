@@ -41,6 +41,15 @@ bool has_only_known_gaps(const Archive& archive, const Catalog& catalog, uint64_
 
 }  // namespace
 
+bool is_readable_base(const Archive& archive, const std::vector<ObjectInfo>& tables, const BaseName& base) {
+  try {
+    check_base(archive, tables, base);
+    return true;
+  } catch (const DamagedObjectError&) {
+    return false;
+  }
+}
+
 std::vector<std::string> mark_unreadable_bases(const Archive& archive, Catalog& catalog, uint64_t clock) {
   // Tables are written before their base, so they are listed after it.
   const std::vector<ObjectInfo> tables = archive.list_tables();

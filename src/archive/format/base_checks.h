@@ -6,6 +6,9 @@
 
 namespace tideline::archive {
 
+// True if `base` is intact, and `tables`, a result of Archive::list_tables, has all its tables.
+bool is_readable_base(const Archive& archive, const std::vector<ObjectInfo>& tables, const BaseName& base);
+
 // Marks unreadable bases in `catalog`, until those that it selects for `clock` are intact and have all their
 // tables, or until it cannot restore `clock`. Returns a description of each marked base. It lists the tables,
 // and does not read them.
