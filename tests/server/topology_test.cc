@@ -6,6 +6,7 @@
 #include "admin/topology_client.h"
 #include "base/throw_on_error.h"
 #include "cluster/ports.h"
+#include "model/topology_change.h"
 #include "server/provisioning.h"
 #include "server/test_client.h"
 #include "server/topology/topology_cache.h"
@@ -172,11 +173,40 @@ TEST_F(TopologyTest, NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone) {
   EXPECT_TRUE(client_.get_topology().nodes.at(3).is_dedicated);
   cluster_.stop_all_nodes();
   cluster_.start_node(1);
+  throw_on_error(cluster_.get_server(1).reload_addresses(grown_config_));
   EXPECT_TRUE(wait_until([&] {
     return std::ranges::any_of(cluster_.get_status(1).links(), [](const v1::LinkStatus& link) {
       return link.node_name() == "new-1" && link.is_connected();
     });
   }));
+}
+
+TEST_F(TopologyTest, TopologyOfAnEarlierClusterWithTheSameIdIsRefused) {
+  cluster_.start_node(1);
+  const Topology initial =
+      get_value_or_throw(fetch_topology_report(cluster_.connect_to_node(1), 0, kTestTimeout))
+          .topology.value();
+  Topology foreign = initial;
+  foreign.original_fingerprint = initial.compute_fingerprint();
+  foreign.version = initial.get_next_version();
+  throw_on_error(register_node(foreign, {"new-1", "new", "127.0.0.1:1", "127.0.0.1:2", false}));
+  ASSERT_TRUE(foreign.is_successor_of(initial));
+  const auto offer_topology = [&] {
+    v1::OfferTopologyRequest request;
+    request.set_cluster_id(cluster_.get_config().cluster_id);
+    request.set_topology(encode(foreign));
+    v1::OfferTopologyResponse response;
+    return v1::TopologyAdmin::NewStub(cluster_.connect_to_node(1))
+        ->OfferTopology(make_context().get(), request, &response);
+  };
+  // Shard 0 has no quorum, so only the cluster file can reject the offer.
+  EXPECT_THAT(offer_topology().error_message(), HasSubstr("does not list node new-1"));
+  ASSERT_EQ(fetch_topology_version(1), initial.version);
+
+  cluster_.start_all_nodes();
+  throw_on_error(cluster_.get_server(1).reload_addresses(grown_config_));
+  EXPECT_THAT(offer_topology().error_message(), HasSubstr("is from another cluster"));
+  EXPECT_EQ(fetch_topology_version(1), initial.version);
 }
 
 TEST_F(TopologyTest, ReloadAppliesTheNewAddressesOfAPeer) {

@@ -139,10 +139,40 @@ class TopologyService final : public v1::TopologyAdmin::Service {
     if (!topology) return {grpc::StatusCode::INVALID_ARGUMENT, "this release cannot decode the topology"};
     if (caller && !topology->has_node(topology->find_node(caller->name)))
       return {grpc::StatusCode::PERMISSION_DENIED, fmt::format("the topology has no node {}", caller->name)};
-    return make_grpc_status(runtime_.get_topology_cache().adopt_topology(*topology));
+    status = make_grpc_status(check_added_nodes(*topology));
+    if (status.ok()) status = check_serving(runtime_);
+    return status.ok() ? make_grpc_status(adopt_offer(*topology, compute_deadline(*context))) : status;
   }
 
  private:
+  // An earlier cluster with the same id and cluster file has the same fingerprint, so its topology is a valid
+  // successor. Only the operator's cluster file shows that the added nodes belong to this cluster.
+  absl::Status check_added_nodes(const Topology& offered) const {
+    const std::shared_ptr<const Topology> present = runtime_.get_current_topology();
+    for (const Topology::Node& node : offered.nodes) {
+      if (node.is_removed() || present->find_node(node.name) != kNoNode) continue;
+      // The argument has no stored address, so only the cluster file can supply one.
+      if (!runtime_.get_client_address({.name = node.name}).empty()) continue;
+      return absl::FailedPreconditionError(
+          fmt::format("the cluster file of node {} does not list node {}; if both belong to one cluster, "
+                      "update that file and reload it",
+                      runtime_.get_node_config().name, node.name));
+    }
+    return absl::OkStatus();
+  }
+
+  // Shard 0 is authoritative, so `offered` is adopted only if shard 0 has not answered by `deadline`.
+  absl::Status adopt_offer(const Topology& offered, Time deadline) {
+    absl::Status status = changer_.read_stored_topology(deadline);
+    if (absl::IsUnavailable(status)) return runtime_.get_topology_cache().adopt_topology(offered);
+    if (!status.ok()) return status;
+    const std::shared_ptr<const Topology> stored = runtime_.get_current_topology();
+    if (*stored == offered || stored->is_successor_of(offered)) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "shard 0 stores topology version {}, so the offered version {} is from another cluster with this id",
+        stored->version, offered.version));
+  }
+
   grpc::Status check_cluster_id(const std::string& requested_id) const {
     const std::string& cluster_id = runtime_.get_config().cluster_id;
     if (requested_id == cluster_id) return grpc::Status::OK;
