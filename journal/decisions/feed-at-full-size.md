@@ -34,5 +34,8 @@ These are the archiver's peaks in MiB with sixteen consumers, from single runs o
 
 The first window counted the bytes of epochs, which was a wrong guess: they are compressed. The second surprise was that 1,024 threads held more than all the limits together.
 
+Fewer threads had a cost: 24 consumers that started together on a cold archiver, with real round trips, were still behind after 12 s. A stream whose cursor is under 15 s old therefore keeps 64 threads (10.5 s),
+and its shards stop polling while they are a second ahead (about 9 s). These are single runs at a load average near 200. A large burst within those 15 s can take the archiver to the peak of the row above the last.
+
 The sixteen consumers of the last column took 79 to 87 s, and 181 s with 504 MiB, because their objects exceed the cache. Two alternatives were not built.
 Spilling objects to disk would avoid the repeated reads, but puts gigabytes of plain text on the volume of a node. Admitting streams by their memory would leave the others waiting for hours.

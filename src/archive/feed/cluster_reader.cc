@@ -16,6 +16,8 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kFailureTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxDecodedBytes = size_t{128} << 10;
 constexpr size_t kMinWindowBytes = size_t{4} << 10;
+// In microseconds.
+constexpr uint64_t kMaxPolledLead = 1'000'000;
 constexpr Duration kCollectInterval = std::chrono::milliseconds(100);
 
 // Streams free what the threads of their readers allocate, and there can be hundreds of those.
@@ -33,6 +35,7 @@ ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> 
                              ReaderLimits limits)
     : sources_(sources),
       first_shard_count_(sources.client.get_shard_count()),
+      is_catching_up_(after_clock.has_value()),
       limits_(std::move(limits)),
       archive_(sources.archive),
       decoding_mutexes_(std::max(count_cores() / 4, 2)),
@@ -122,6 +125,10 @@ bool ClusterReader::must_pause(Shard& shard) const {
   const std::lock_guard lock(mutex_);
   const uint64_t step_clock = std::max(assembler_.get_resolved_clock(), start_clock_);
   shard.window.release_epochs(step_clock);
+  // A reader that is behind serves only steps in order, so its polls would just delay those of late shards.
+  if (is_catching_up_ && shard.resolved_clock > step_clock + kMaxPolledLead && shard.epochs.empty() &&
+      shard.log.is_at_end(shard.decoder.value().get_last_epoch().index))
+    return true;
   // A shard that holds back the next step never pauses.
   return error_ || (assembler_.get_memory_bytes() > limits_.max_transaction_bytes && shard.window.is_full() &&
                     shard.resolved_clock > step_clock);

@@ -67,6 +67,7 @@ class ClusterReader {
   const LogSources sources_;
   // Without the children that are added later.
   const size_t first_shard_count_;
+  const bool is_catching_up_;
   const ReaderLimits limits_;
   ArchiveReader archive_;
   // Its size needs mutex_. Each element is used only by its task.

@@ -27,6 +27,7 @@ constexpr Duration kCatchUpStallTimeout = std::chrono::seconds(45);
 constexpr Duration kFirstHeartbeatDelay = std::chrono::seconds(2);
 // The cursor of the heartbeats before the oldest instant of the archive is known. It stands for that instant.
 constexpr uint64_t kOldestClock = 0;
+constexpr Duration kMaxRecentCursorAge = std::chrono::seconds(15);
 constexpr uint32_t kMaxConsumerCount = 4096;
 
 // Ends a stream with `code`.
@@ -180,8 +181,12 @@ class FeedService::Stream {
     const auto count_streams = [this]() -> size_t {
       return std::min(service_.lagging_stream_count_.load(), kMaxLaggingStreamCount);
     };
-    return {std::clamp(ArchiveReader::kMaxRequestCount / count_streams(), kMinReaderThreadCount,
-                       kMaxReaderThreadCount),
+    // A short backlog takes little memory, but several round trips to the replicas of each shard.
+    const bool is_recent =
+        Duration(builder_.value().get_cursor_clock()) > read_wall_clock() - kMaxRecentCursorAge;
+    const size_t thread_count =
+        is_recent ? kMaxReaderThreadCount : ArchiveReader::kMaxRequestCount / count_streams();
+    return {std::clamp(thread_count, kMinReaderThreadCount, kMaxReaderThreadCount),
             kMaxLaggingTransactionBytes, [=, this] {
               return kMaxLaggingEpochBytes / count_streams() / service_.sources_.client.get_shard_count();
             }};
