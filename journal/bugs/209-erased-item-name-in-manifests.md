@@ -8,4 +8,7 @@
 
 **Test.** `RetentionScheduleTest.PurgeLeavesNoNameOfAPlainItemAndStillProtectsIt`.
 
-**Cost.** On a shard with such items, after a purge, a new history prefix with the same first byte needs `--include-plain-items`. Until it has a retention, exports do not mark its rows as history.
+**A regression of this fix**, found by another model: one byte was too few. After a purge, an item under `holds/` blocked a retention of `history/`, and exports did not mark that history.
+A purge now keeps up to four bytes, and none after the first that is no letter, so a number that comes first keeps one digit. `PurgeKeepsAtMostFourBytesOfAPlainPrefixAndNoneAfterANonLetter` tests that.
+
+**Cost.** Up to four bytes of an erased item's name stay. Prefixes that share them [still conflict](280-purge-widens-plain-prefixes.md).

@@ -32,14 +32,21 @@ Duration get_timeout(const DataArguments& arguments) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double>(arguments.timeout_seconds));
 }
 
+bool is_history_on_all_shards(const ClusterRetention& cluster, std::string_view item) {
+  const auto get_clock = [](const ReplicaRetention& replica) { return replica.horizons.clock; };
+  return std::ranges::all_of(cluster.shards, [&](const std::vector<ReplicaRetention>& replicas) {
+    return std::ranges::max_element(replicas, {}, get_clock)->horizons.history_scope.is_history(item);
+  });
+}
+
 class RangeDeleter {
  public:
   explicit RangeDeleter(const DataArguments& arguments)
       : client_(make_client(arguments)), partition_(arguments.partition), timeout_(get_timeout(arguments)) {}
 
   // Fails if the partition has no rows, or has a balance. Later deletions fail at a balance too.
-  void guard_erasure() {
-    keeps_balances_ = true;
+  void guard_erasure(const RetentionClient& retention) {
+    guard_retention_ = &retention;
     std::vector<client::Row> rows = scan_page("", "");
     if (rows.empty()) {
       throw std::runtime_error(
@@ -89,7 +96,7 @@ class RangeDeleter {
           client_.execute(client::Transaction().scan(partition_, {start, end, page_row_count_}));
       if (result.reject_reason != client::RejectReason::kResultTooLarge || page_row_count_ == 1) {
         require_commit(result);
-        if (keeps_balances_) refuse_balances(result.reads.at(0).rows);
+        if (guard_retention_ != nullptr) refuse_balances(result.reads.at(0).rows);
         return std::move(result.reads.at(0).rows);
       }
       page_row_count_ = (page_row_count_ + 3) / 4;
@@ -98,8 +105,14 @@ class RangeDeleter {
 
   // The amounts of stamped history are no balances.
   void refuse_balances(const std::vector<client::Row>& rows) const {
+    // It is fetched after the scan, because a shard logs a plain prefix before the first write under it.
+    std::optional<ClusterRetention> cluster;
     for (const client::Row& row : rows) {
-      if (row.value.integer == 0 || has_stamp_suffix(row.item)) continue;
+      if (row.value.integer == 0) continue;
+      if (has_stamp_suffix(row.item)) {
+        if (!cluster) cluster = guard_retention_->fetch_retention(timeout_);
+        if (is_history_on_all_shards(*cluster, row.item)) continue;
+      }
       throw std::runtime_error(
           fmt::format("the item {} has the integer {}, which may be money; {} rows were deleted. Transfer it "
                       "first, or add "
@@ -137,7 +150,8 @@ class RangeDeleter {
   const Duration timeout_;
   uint32_t page_row_count_ = kMaxScanLimit;
   uint64_t deleted_count_ = 0;
-  bool keeps_balances_ = false;
+  // Null unless balances must not be deleted.
+  const RetentionClient* guard_retention_ = nullptr;
 };
 
 void run_delete_range(const DataArguments& arguments, const DeletionFlags& flags) {
@@ -166,7 +180,7 @@ void run_erase(const DataArguments& arguments, const DeletionFlags& flags) {
         "values. First limit them, as with: tideline retention set --results 24h --confirm");
   }
   RangeDeleter deleter(arguments);
-  if (!flags.is_confirmed) deleter.guard_erasure();
+  if (!flags.is_confirmed) deleter.guard_erasure(retention);
   for (int pass_count = 1; !deleter.delete_range("", ""); ++pass_count) {
     if (pass_count == kMaxErasurePassCount)
       deleter.exit_early(ExitStatus::kAborted, "other clients keep writing the partition");

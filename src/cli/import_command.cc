@@ -41,9 +41,8 @@ InputFormat select_format(const ImportArguments& arguments) {
         fmt::format(
             "the import is incomplete: a row has an item that ends like a stamp, and would expire early. "
             "If it is marked as history, an earlier retention has already expired its time, which `retention "
-            "show` "
-            "prints; remove such rows from the file, or give their items another prefix, and start a new "
-            "import. "
+            "show` prints, or a corrected clock jump has left the shard's clock ahead of it; remove such "
+            "rows from the file, or give their items another prefix, and start a new import. "
             "If such rows are unmarked history, delete {} and pass --history PREFIX, "
             "without --overwrite. That imports a key again if it has been deleted since",
             options.progress_file.string()));

@@ -109,7 +109,8 @@ void ClusterCheck::check_stamped_rows(bool is_history, const InputFile& file, cl
       "{}: line {}: item {} {}; nothing was imported", file.path.string(), row.line_number,
       quote_input(row.item),
       is_history
-          ? "is history from a time that an earlier retention has expired, which `retention show` prints; "
+          ? "is history that would expire early: an earlier retention has expired its time, which "
+            "`retention show` prints, or a corrected clock jump has left the shard's clock ahead of it; "
             "remove such rows, or give their items another prefix"
           : "ends like a stamp and would expire, but is not marked as history; if such rows are history, "
             "pass --history PREFIX"));

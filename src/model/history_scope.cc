@@ -9,6 +9,11 @@
 namespace tideline {
 namespace {
 
+// Enough to distinguish most kinds of items, and too few bytes to identify a person.
+constexpr size_t kMaxTruncatedPrefixBytes = 4;
+
+bool is_ascii_letter(char byte) { return (byte >= 'a' && byte <= 'z') || (byte >= 'A' && byte <= 'Z'); }
+
 void insert_prefix(std::string_view prefix, std::vector<std::string>& prefixes) {
   std::erase_if(prefixes, [&](const std::string& other) { return other.starts_with(prefix); });
   prefixes.emplace(std::ranges::lower_bound(prefixes, prefix), prefix);
@@ -63,7 +68,10 @@ void HistoryScope::add_plain_prefix(std::string_view prefix) {
 }
 
 void HistoryScope::truncate_plain_prefixes() {
-  for (const std::string& prefix : std::exchange(plain_prefixes, {})) add_plain_prefix(prefix.substr(0, 1));
+  for (const std::string& prefix : std::exchange(plain_prefixes, {})) {
+    const size_t letter_count = std::ranges::find_if_not(prefix, is_ascii_letter) - prefix.begin();
+    add_plain_prefix(prefix.substr(0, std::min(letter_count + 1, kMaxTruncatedPrefixBytes)));
+  }
 }
 
 }  // namespace tideline

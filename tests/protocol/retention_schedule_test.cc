@@ -192,8 +192,29 @@ TEST(RetentionScheduleTest, PurgeLeavesNoNameOfAPlainItemAndStillProtectsIt) {
   record.horizons.history_scope.add_plain_item(item);
   ASSERT_NE(encode(record).find("ann@"), std::string::npos);
   start_purge(kStart, record);
-  EXPECT_EQ(record.horizons.history_scope.plain_prefixes, std::vector<std::string>{"p"});
+  EXPECT_EQ(record.horizons.history_scope.plain_prefixes, std::vector<std::string>{"paye"});
   EXPECT_NE(record.horizons.history_scope.find_conflict({"payee/", kSecond}), nullptr);
+}
+
+TEST(RetentionScheduleTest, PurgeKeepsAtMostFourBytesOfAPlainPrefixAndNoneAfterANonLetter) {
+  RetentionRecord record;
+  HistoryScope& scope = record.horizons.history_scope;
+  for (const char* prefix : {"", "4111/", "holds/", "p/ann/"})
+    scope.add_plain_item(prefix + std::string(kStampSuffixBytes, '\0'));
+  start_purge(kStart, record);
+  EXPECT_EQ(scope.plain_prefixes, (std::vector<std::string>{std::string(1, '\0'), "4", "hold", "p/"}));
+  EXPECT_EQ(scope.find_conflict({"history/", kSecond}), nullptr);
+  std::string history_item = "history/";
+  append_stamp_suffix(history_item, {.clock = kStart}, 0);
+  EXPECT_TRUE(scope.is_history(history_item));
+}
+
+// No plain item has the history prefix. A fix replaces EXPECT_NE with EXPECT_EQ.
+TEST(RetentionScheduleTest, ExpectedFailureIfAPurgedPlainPrefixSharesFourBytesWithHistory) {
+  RetentionRecord record;
+  record.horizons.history_scope.add_plain_item("transfers/" + std::string(kStampSuffixBytes, '\0'));
+  start_purge(kStart, record);
+  EXPECT_NE(record.horizons.history_scope.find_conflict({"transactions/", kSecond}), nullptr);
 }
 
 TEST(RetentionScheduleTest, FillOmitsResultsThatItsOwnShardHasExpired) {

@@ -349,6 +349,44 @@ TEST_F(Retention, DataExpiresAndErasuresCompleteAfterACorrectedClockJump) {
   expect_purged(erasure_clock);
 }
 
+TEST_F(Retention, CopiedHistoryIsRejectedIfAClockSampleWouldExpireItEarly) {
+  const auto put_history = [&](const std::string& item) {
+    Operation put = make_put(tokyo_wallet_.with_item(item), 1);
+    put.is_history = true;
+    return write_item(put);
+  };
+  set_policy({.history = {{"history/", 2 * kRetentionUs}}});
+  const std::string item_before_jump = make_timed_item("history/");
+  set_wall_clock_offsets(24h);
+  run_for(1s);
+  set_wall_clock_offsets(0s);
+  run_for(kRetention);
+  EXPECT_EQ(put_history(item_before_jump), "committed");
+  EXPECT_EQ(put_history(make_timed_item("history/")), "rejected reserved_item at 0");
+
+  // A retention that starts later must not date this row by the earlier samples.
+  ASSERT_EQ(put_history(make_timed_item("log/")), "committed");
+  set_policy({.history = {{"history/", 2 * kRetentionUs}, {"log/", kRetentionUs}}});
+  run_for(kRetention - 3s);
+  EXPECT_EQ(count_rows(tokyo_wallet_.with_item("log/"), ReadMode::kStrict), 1);
+  run_for(kRetention);
+  EXPECT_EQ(count_rows(tokyo_wallet_.with_item("log/"), ReadMode::kStrict), 0);
+}
+
+// The row is younger than its retention. A fix replaces the last row count with 1.
+TEST_F(Retention, ExpectedFailureIfHistoryIsWrittenWhileAllClocksAreBehind) {
+  set_policy({.history = {{"history/", 2 * kRetentionUs}}});
+  set_wall_clock_offsets(-24h);
+  run_for(2 * kRetention);
+  const Key history = tokyo_wallet_.with_item("history/");
+  ASSERT_EQ(execute_request(kTokyo, {make_stamped_put(history, 1)}), "committed");
+  set_wall_clock_offsets(0s);
+  run_for(kRetention / 2);
+  ASSERT_EQ(count_rows(history, ReadMode::kStrict), 1);
+  run_for(kRetention);
+  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 0);
+}
+
 // The id should have expired. A fix replaces the last answer with "not_found".
 TEST_F(Retention, ExpectedFailureIfAnIdIsStoredAfterACorrectedClockJump) {
   set_policy({.request_id_duration_us = kRetentionUs});

@@ -45,15 +45,13 @@ struct ExpiryCheck {
         (horizons.results.has_expired(clock) || (expire_overdue_results && expire_overdue_results(clock))))
       row.verdict.results = kExpiredResults;
   }
-  // True for a put of history that the current retention would keep, but that the horizon of an earlier one
-  // would hide. Horizons never fall.
+  // True for a put of history that would expire before the end of its current retention.
   bool would_lose_history(const Operation& operation) const {
-    return operation.is_history && horizons.has_item_expired(operation.item) && is_within_retention &&
-           is_within_retention(operation.item);
+    return operation.is_history && would_expire_early && would_expire_early(operation.item);
   }
 
   // Takes an item with a stamp suffix.
-  std::function<bool(std::string_view)> is_within_retention;
+  std::function<bool(std::string_view)> would_expire_early;
   // Returns true if results with this stamp clock are past the deadline of an erasure, and then makes the
   // open epoch log that. After an outage, sends arrive before the heartbeat that advances the horizons.
   std::function<bool(uint64_t)> expire_overdue_results;

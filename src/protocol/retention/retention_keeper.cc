@@ -13,6 +13,22 @@ constexpr Duration kUntimedWriteLogInterval = std::chrono::seconds(5);
 // A new leader's trusted clock starts up to this much behind.
 constexpr uint64_t kTrustedClockLogIntervalUs = 10'000'000;
 
+// True if history that is put as `item` is within its retention, but a horizon has passed it or a clock
+// sample overstates its age. Horizons never fall. `wall_clock` is 0 if it is unknown.
+bool would_expire_early(std::string_view item, uint64_t wall_clock, const RetentionRecord& record) {
+  const uint64_t stamp_clock = load_stamp_clock(item);
+  const uint64_t time_of_day = wall_clock != 0 ? wall_clock : record.trusted_clock;
+  const uint64_t age_us = time_of_day - std::min(time_of_day, stamp_clock);
+  bool has_retention = false;
+  for (const HistoryPolicy& history : record.settings.policy.history) {
+    if (!has_history_prefix(item, history.prefix)) continue;
+    if (age_us > history.duration_us) return false;
+    has_retention = true;
+  }
+  return record.horizons.has_item_expired(item) ||
+         (has_retention && stamp_clock < find_sampled_horizon(record.clock_samples, age_us));
+}
+
 }  // namespace
 
 void RetentionKeeper::resume_from_state(const LogState& state) {
@@ -24,12 +40,8 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
   check_.policy = &record_.settings.policy;
   check_.horizons = record_.horizons;
   check_.min_stamp_clock = builder_.get_clock();
-  check_.is_within_retention = [this](std::string_view item) {
-    const uint64_t time_of_day = std::max(clock_.wall_clock, record_.trusted_clock);
-    return std::ranges::none_of(record_.settings.policy.history, [&](const HistoryPolicy& history) {
-      return has_history_prefix(item, history.prefix) &&
-             load_stamp_clock(item) + history.duration_us < time_of_day;
-    });
+  check_.would_expire_early = [this](std::string_view item) {
+    return would_expire_early(item, clock_.wall_clock, record_);
   };
   check_.expire_overdue_results = [this](uint64_t stamp_clock) {
     if (stamp_clock >= find_overdue_result_clock(clock_.wall_clock, record_)) return false;

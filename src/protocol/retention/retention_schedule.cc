@@ -147,6 +147,9 @@ void advance_horizons(uint64_t time_of_day, Duration elapsed_time, uint64_t shar
   std::vector<std::string> history_prefixes;
   for (const HistoryPolicy& history : policy.history) {
     if (horizons.history_scope.find_conflict(history) != nullptr) continue;
+    // Rows that were imported without a retention may be younger than the samples above their stamps.
+    if (std::ranges::count(horizons.history_scope.history_prefixes, history.prefix) == 0)
+      record.clock_samples.clear();
     history_prefixes.push_back(history.prefix);
     raise_horizon(find_stamp_horizon(history.duration_us), history.duration_us,
                   horizons.get_history_horizon(history.prefix));
