@@ -29,7 +29,7 @@ struct HistoryScope {
   // Returns a plain prefix that prevents the retention `history`, or null.
   const std::string* find_conflict(const HistoryPolicy& history) const;
   void add_plain_prefix(std::string_view prefix);
-  // Cuts each plain prefix to its first byte. A prefix is a part of an item, which may have been erased.
+  // Cuts each plain prefix to at most 4 bytes. A prefix is a part of an item, which may have been erased.
   void truncate_plain_prefixes();
 
   bool operator==(const HistoryScope&) const = default;
