@@ -16,7 +16,7 @@
 The leader now [rejects](254-import-drops-history.md) a put of history if a sample at or above its stamp is more than 2 s older than the row. So newer history cannot be imported under a retention until the time of day reaches the shard's clock.
 Lowering the samples' ages instead would let a steady import postpone all expiry and erasures, and cannot help once the horizon has passed the stamp.
 A row that was imported without a retention has the same risk, so a new history prefix discards the samples. That restarts the count for all stamps from the future, also for a pending erasure.
-`Retention.CopiedHistoryIsRejectedIfAClockSampleWouldExpireItEarly` tests both.
+`Retention.CopiedHistoryIsRejectedIfAClockSampleWouldExpireItEarly` tests both. It showed that the first version of the check missed the evaluation without keys.
 
 **Not fixed.** Rows of request ids still stay for the length of the jump, without their results if those have a retention or an erasure follows. Their horizon is also compared with the clients' request times, so it cannot follow the stamps.
 A second horizon would need each row's request time, which rows omit when it is below the stamp, and new summaries in the manifests. `Retention.ExpectedFailureIfAnIdIsStoredAfterACorrectedClockJump` shows it.

@@ -49,7 +49,8 @@ Evaluation& Evaluator::evaluate_piece(PieceContent& content, const LockPlan& loc
 Evaluation* Evaluator::try_evaluate_without_keys(PieceContent& content, const LockPlan& lock_plan) {
   if (!keyless_evaluator_.is_eligible(content, lock_plan)) return nullptr;
   const auto depends_on_retention = [&](const Operation& operation) {
-    return is_ambiguous_write(operation) || expiry_.horizons.has_item_expired(operation.item);
+    return is_ambiguous_write(operation) || expiry_.horizons.has_item_expired(operation.item) ||
+           expiry_.would_lose_history(operation);
   };
   if (has_request_expired(content) || std::ranges::any_of(content.operations, depends_on_retention))
     return nullptr;
