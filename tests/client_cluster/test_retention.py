@@ -181,7 +181,8 @@ def test_erase_refuses_a_plain_integer_that_ends_like_a_stamp(new_cluster):
     cluster, client = new_cluster
     cluster.run_command("retention", "set", "--results", "1h", "--confirm")
     hold_item = b"holds/" + (time.time_ns() // 1000).to_bytes(8, "big") + bytes(8)
-    client.execute(Transaction().put("ann", hold_item, 500).put_stamped("ann", "history/", 1)).require_commit()
+    transaction = Transaction().put("ann", hold_item, 500).put_stamped("ann", "history/", 1)
+    client.execute(transaction).require_commit()
     cluster.run_command("purge")
     output = cluster.run_command("erase", "ann", expected_status=1)
     assert "integer 500, which may be money; 0 rows were deleted" in output
