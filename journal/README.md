@@ -19,6 +19,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Backlogs, and iterations under overload](decisions/backlogs.md)
 - [Baseline](decisions/baseline.md)
 - [Keeping the benchmark away from live data](decisions/benchmark-safety.md)
+- [Checks that were changed for 0.4.0](decisions/changed-checks-of-0.4.0.md)
 - [Many client connections, and TCP BBR](decisions/client-connections.md)
 - [Which nodes a library uses](decisions/client-endpoints.md)
 - [Client libraries](decisions/client-library.md)
@@ -107,4 +108,5 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [What a node does while it does not know the time](decisions/unknown-time.md)
 - [Votes belong to incarnations](decisions/votes-belong-to-incarnations.md)
 - [When a replica may vote](decisions/voting-rule.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [The capacity of the workers](decisions/worker-capacity.md)

@@ -348,7 +348,7 @@ TEST_P(MigrationTest, DiscardedEpochsStayReadableForPeers) {
   append_record({.kind = legacy::LogRecord::Kind::kDiscardEpochs});
   ASSERT_EQ(node_.try_start(), absl::OkStatus());
   EXPECT_TRUE(node_.replicas[0].log.epochs.empty());
-  EXPECT_EQ(node_.read_log(0, log_end_.index + 1).size(), 1U);
+  EXPECT_EQ(node_.read_tail(0, log_end_.index + 1).size(), 1U);
 }
 
 TEST_P(MigrationTest, ALogThatStartsAtTheFirstEpochNeedsNoCheckpoint) {

@@ -5,11 +5,12 @@ target_compile_definitions(server_test PRIVATE TIDELINE_PROGRAM="$<TARGET_FILE:t
                                                TIDELINE_HAS_SANITIZER=${has_sanitizer})
 
 # Access control on the ports of real nodes and archivers. They share helpers with the suites below.
+# Like those, they have a label of their own and run without sanitizers.
 set(helper_directories ${PROJECT_SOURCE_DIR}/tests/client_cluster:${PROJECT_SOURCE_DIR}/tests/archive)
 set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/python:${helper_directories}
                 TIDELINE_BUILD_DIRECTORY=${PROJECT_BINARY_DIR})
 foreach(suite IN ITEMS method_access revocation)
   add_test(NAME server_${suite} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider test_${suite}.py
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(server_${suite} PROPERTIES LABELS server TIMEOUT 900 ENVIRONMENT "${environment}")
+  set_tests_properties(server_${suite} PROPERTIES LABELS access TIMEOUT 900 ENVIRONMENT "${environment}")
 endforeach()
