@@ -11,3 +11,5 @@
 **Test.** `test_a_truncated_list_without_a_token_is_an_error` in `tests/archive/test_s3_errors.py`.
 
 **Cost.** One more request when an archive is opened. Such servers are refused.
+
+**Correction.** The first fix also refused a list without `IsTruncated`, which is optional, and which the mock of bug 234's script omits on the last page. Without it, the token decides.

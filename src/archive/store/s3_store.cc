@@ -118,7 +118,7 @@ class S3Store final : public ObjectStore {
   // Returns the element `root_name` of the response to `query`, which `document` then owns.
   pugi::xml_node fetch_list(const std::string& query, const char* root_name, pugi::xml_document& document) {
     const std::string body = take_body(client_.send_request({"GET", query}));
-    if (!document.load_buffer(body.data(), body.size()) || !document.child(root_name).child("IsTruncated"))
+    if (!document.load_buffer(body.data(), body.size()) || !document.child(root_name))
       throw_error("the S3 server's response to {} is not a {}", query, root_name);
     return document.child(root_name);
   }
@@ -138,8 +138,10 @@ class S3Store final : public ObjectStore {
       const pugi::xml_node page = fetch_list(target, "ListBucketResult", document);
       for (const pugi::xml_node entry : page.children("Contents"))
         objects.push_back(parse_entry(entry, prefix, objects.empty() ? start_after : objects.back().name));
-      if (objects.size() >= max_count || !page.child("IsTruncated").text().as_bool()) return objects;
       const std::string previous_token = std::exchange(token, page.child_value("NextContinuationToken"));
+      // The element is optional.
+      const bool is_truncated = page.child("IsTruncated").text().as_bool(/*def=*/!token.empty());
+      if (objects.size() >= max_count || !is_truncated) return objects;
       if (token.empty() || token == previous_token)
         throw_error("the S3 server's list of {}{} is truncated, but has no new NextContinuationToken; {}",
                     key_prefix_, prefix, kListRequirement);
