@@ -15,4 +15,4 @@
 
 **Test.** `test_import_resumes_after_its_request_ids_have_expired`, `test_interrupted_import_skips_no_batch_of_an_earlier_cluster` and `test_renewal_reports_the_rows_that_only_an_earlier_cluster_had` in `tests/client_cluster/test_import.py`.
 
-**Cost.** One more sync of the progress file for each 256 batches. After a renewal or with `is_resent`, the file has the format 2. A renewal reads all confirmed rows, and exits with 2 also if a key was deleted on purpose. It accepts any value of an existing key.
+**Cost.** One more sync of the progress file for each 256 batches. After a renewal or with `is_resent`, the file has the format 2. A renewal reads all confirmed rows, and exits with 2 also if a key was deleted on purpose. It also [compares the values](243-renewal-accepts-other-values.md).

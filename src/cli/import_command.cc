@@ -72,9 +72,10 @@ InputFormat select_format(const ImportArguments& arguments) {
           ? fmt::format("{} rows were not imported, because their keys exist with other values; a new import "
                         "with --overwrite replaces them",
                         conflicts.row_count)
-          : fmt::format("the import is complete, but the keys of {} rows have other values; the cluster no "
-                        "longer knows whether {} of them were imported first and changed later",
-                        conflicts.row_count, conflicts.uncertain_row_count));
+          : fmt::format("the keys of {} rows have other values; the cluster no longer knows whether {} of "
+                        "them were imported first and changed later. If the cluster was initialized again "
+                        "after the import started, delete {} and repeat the command",
+                        conflicts.row_count, conflicts.uncertain_row_count, options.progress_file.string()));
 }
 
 std::string describe_missing_rows(const MissingRows& missing_rows, const ImportOptions& options) {
@@ -101,7 +102,6 @@ void run_import_command(const DataArguments& data_arguments, const ImportArgumen
     exit_with_message(ExitStatus::kRejected, error.what());
   }
   if (status.failure) exit_with_next_step(*std::move(status.failure), options);
-  // A saved conflict also counts as missing if its key has been deleted.
   fmt::print("imported {} rows\n",
              status.confirmed_row_count - std::min(status.confirmed_row_count, status.conflicts.row_count));
   if (status.conflicts.row_count > 0) {

@@ -27,6 +27,10 @@ void put_row(const InputRow& row, client::Transaction& transaction) {
   }
 }
 
+bool has_row_value(const client::Value& value, const InputRow& row) {
+  return value.kind == row.kind && value.integer == row.integer && value.bytes == row.bytes;
+}
+
 }  // namespace
 
 RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgress& progress)
@@ -36,7 +40,8 @@ RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgre
       client_(adapt_for_bulk_load(std::move(options))) {
   if (is_stored_in_cluster(progress.confirmed)) status_.confirmed = progress.confirmed;
   skipped_batch_count_ = status_.confirmed.batch_count;
-  status_.conflicts = status_.confirmed.conflicts;
+  // After a renewal, verify_skipped_rows finds the conflicts of the skipped batches again.
+  if (renewal_.confirmed_batch_count == 0) status_.conflicts = status_.confirmed.conflicts;
 }
 
 bool RowBatchWriter::write_batch(RowBatch rows) {
@@ -148,7 +153,7 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
     submit_part(request.begin_index, request.end_index, request.number, /*is_read=*/true);
     --request.batch->pending_request_count;
   } else if (result.is_committed() && request.batch->index < skipped_batch_count_) {
-    record_missing_rows(request, result);
+    verify_skipped_rows(request, result);
   } else if (result.is_committed()) {
     record_commit(request, result);
   } else if (result.outcome == client::Outcome::kRejected &&
@@ -163,16 +168,20 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
   if (--pending_request_count_ == 0) request_ended_.notify_all();
 }
 
-void RowBatchWriter::record_missing_rows(const Request& request, const client::Result& result) {
+void RowBatchWriter::verify_skipped_rows(const Request& request, const client::Result& result) {
   MissingRows& missing_rows = status_.missing_rows;
   for (size_t index = 0; index < result.reads.size(); ++index) {
-    if (result.reads[index].value.is_present()) {
-      ++status_.confirmed_row_count;
+    const client::Value& value = result.reads[index].value;
+    const InputRow row = request.batch->rows.get_row(request.begin_index + index);
+    if (!value.is_present()) {
+      ++missing_rows.row_count;
+      missing_rows.first_line_number = std::min(missing_rows.first_line_number, row.line_number);
       continue;
     }
-    ++missing_rows.row_count;
-    missing_rows.first_line_number = std::min(
-        missing_rows.first_line_number, request.batch->rows.get_row(request.begin_index + index).line_number);
+    ++status_.confirmed_row_count;
+    // A write after the import cannot be distinguished from a cluster that never had the row.
+    if (!has_row_value(value, row))
+      status_.conflicts.add_conflicts({1, 1, {{row.line_number, describe_key(row)}}});
   }
 }
 
@@ -184,7 +193,7 @@ void RowBatchWriter::record_commit(const Request& request, const client::Result&
     const client::Value& value = result.reads[index].value;
     if (!value.is_present()) continue;
     const InputRow row = batch.rows.get_row(request.begin_index + index);
-    if (value.kind == row.kind && value.integer == row.integer && value.bytes == row.bytes) continue;
+    if (has_row_value(value, row)) continue;
     batch.conflicts.add_conflicts({1, is_uncertain ? 1U : 0U, {{row.line_number, describe_key(row)}}});
   }
   ConfirmedPrefix& confirmed = status_.confirmed;

@@ -4,7 +4,8 @@
 // half reads its keys and writes the absent ones. A half whose results are too large is split again. If
 // the stored results of a half have expired, a plain read finds its conflicts.
 //
-// After a renewal no request id proves that the cluster has the skipped batches, so their keys are read.
+// After a renewal no request id proves that the cluster has the skipped batches, so their values are
+// compared.
 #pragma once
 
 #include <condition_variable>
@@ -76,7 +77,7 @@ class RowBatchWriter {
   client::Transaction make_transaction(const Request& request) const;
   void submit_request(const Request& request);
   void handle_result(const Request& request, const client::Result& result);
-  void record_missing_rows(const Request& request, const client::Result& result);
+  void verify_skipped_rows(const Request& request, const client::Result& result);
   void record_commit(const Request& request, const client::Result& result);
 
   const std::string import_id_;

@@ -235,6 +235,29 @@ def test_renewal_reports_the_rows_that_only_an_earlier_cluster_had(tmp_path):
         assert read_balances(cluster, "again/") == {index: index for index in range(2000)}
 
 
+def test_renewal_reports_skipped_rows_whose_keys_have_other_values(tmp_path):
+    accounts = write_accounts(tmp_path / "accounts.csv", "again/", 1000)
+    old_accounts = tmp_path / "old.csv"
+    old_accounts.write_text("account,balance\n" + "".join(f"again/{index},7\n" for index in range(1000)))
+    import_command = ("import", accounts, *COLUMNS, "--overwrite")
+    with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
+        cluster.run_command(*import_command)
+        initialize_cluster_again(cluster)
+        cluster.run_command("import", str(old_accounts), *COLUMNS)
+        cluster.run_command("retention", "set", "--request-ids", "1s", "--confirm")
+        wait_for_expiry(cluster)
+        cluster.run_command("retention", "set", "--request-ids", "forever", "--confirm")
+        for _ in range(2):
+            output = cluster.run_command(*import_command, "--renew-ids", expected_status=2)
+            # Only "again/7" has the value of the file.
+            assert "imported 1 rows" in output and "999 rows have other values" in output
+            assert f"delete {accounts}.progress" in output
+        assert read_balances(cluster, "again/") == dict.fromkeys(range(1000), 7)
+        Path(accounts + ".progress").unlink()
+        cluster.run_command(*import_command)
+        assert read_balances(cluster, "again/") == {index: index for index in range(1000)}
+
+
 def test_row_that_the_cluster_denies_is_reported_before_the_first_write(tmp_path):
     path = tmp_path / "accounts.csv"
     accounts = write_accounts(path, "tokyo/", 2000)
