@@ -80,6 +80,33 @@ def test_a_prune_keeps_the_instants_whose_objects_are_offline(cluster, server, d
     assert keys <= set(server.objects)
 
 
+@pytest.mark.xfail(strict=True, reason="the status does not list the log objects that `summary` covers")
+def test_status_with_a_summary_omits_the_instants_of_an_offline_log(cluster, server):
+    def list_log_keys():
+        with server.lock:
+            keys = sorted(key for key in server.objects if key.startswith("payments/log/"))
+        return [key for key in keys if key.split("/")[2] == keys[0].split("/")[2]]
+
+    with run_archiver(cluster, URL, name="summary") as archiver, connect_client(cluster) as client:
+        wait_until(lambda: read_status(URL)["restorable"])
+        first_index = len(list_log_keys())
+        wait_until(lambda: read_snapshot(client) and len(list_log_keys()) >= first_index + 15)
+        cluster.run_command("backup", "--to", URL)
+        stop_archiver(archiver)
+    copied_key, _, offline_key = list_log_keys()[first_index:][:3]
+    # Copies with lower resolved clocks fill the first page of the list, which the status always reads.
+    directory, name = copied_key.rsplit("/", 1)
+    fields = name.split("-")
+    for _ in range(server.max_page_size):
+        fields[2] = str(int(fields[2]) - 1).zfill(len(fields[2]))
+        server.objects[f"{directory}/{'-'.join(fields)}"] = server.objects[copied_key]
+    run_tideline("archive", "prune", URL, "--keep=1h")
+    server.offline_keys = {offline_key}
+    intervals = read_status(URL)["restorable"]
+    del server.objects["payments/summary"]
+    assert intervals == read_status(URL)["restorable"]
+
+
 def test_a_stop_fails_if_the_tables_of_the_only_base_are_offline(cluster, server):
     with run_archiver(cluster, URL, name="offline") as archiver:
         wait_until(lambda: read_status(URL)["restorable"])
