@@ -110,7 +110,7 @@ type feedReader struct {
 	askedNodes map[feedTarget]bool
 	// Since the last stream, or the last list before the timeout. A later list counts for all nodes.
 	nodeAttemptCount int
-	// startWallTime is by a node's clock once that is known, because the consumer's own may be wrong.
+	// startWallTime is checked against a node's clock, because the consumer's own may be wrong.
 	startTime, startWallTime time.Time
 }
 
@@ -251,7 +251,7 @@ func (r *feedReader) readStream(ctx context.Context, target feedTarget, handleBa
 		if len(batch.ServerAddresses) > 0 {
 			r.archivers = append(batch.ServerAddresses, r.archivers...)
 			if batch.NodeTime != 0 {
-				r.startWallTime = time.UnixMicro(int64(batch.NodeTime)).Add(-time.Since(r.startTime))
+				r.correctStartTime(time.UnixMicro(int64(batch.NodeTime)))
 			}
 			return errRedirected
 		}
@@ -288,4 +288,14 @@ func decodeFeedChange(message *pb.FeedChange) FeedChange {
 		change.Amount = &effect.Amount
 	}
 	return change
+}
+
+// The node read its clock between the request and the response. A start time outside the resulting range
+// is wrong, and the lower bound replaces it, which skips no transaction.
+func (r *feedReader) correctStartTime(nodeTime time.Time) {
+	minTime := nodeTime.Add(-time.Since(r.startTime))
+	maxTime := nodeTime.Add(-time.Duration(r.request.StartAgeMs) * time.Millisecond)
+	if r.startWallTime.Before(minTime) || r.startWallTime.After(maxTime) {
+		r.startWallTime = minTime
+	}
 }

@@ -13,4 +13,12 @@
 **A regression.** Another tester (a model) set a consumer's clock back by 8 s, and got deposits from before its call. A node's list of archivers now has the node's time, and the library dates its call by that.
 `test_dates_its_call_by_the_clock_of_the_node` shows it.
 
-**Cost.** Three new fields, so the fix needs a new library, archiver and node. If that node's clock is wrong, the feed starts up to 10 s off. It starts early by the time that the list took to arrive. One that starts before the archive does now fails, like one with such a cursor.
+**A second regression.** A third tester (a model) set one node's clock 30 s ahead, and a feed through it skipped payments that were sent after the call. A slow node repeated history, and so did a node 110 ms away, because the library counted the response's travel time as age.
+A node now sends its time only if the cluster time is known and its clock error is at most 10 ms. Subtracting the error would give only an upper bound, which can still skip. A library keeps its own time if the node's reading can have been taken between request and response, and otherwise takes the earliest possible start.
+`test_keeps_its_own_start_time_if_a_delayed_node_time_agrees` shows the library's part. The node's part has no test in the project yet.
+
+**Cost.** Three new fields, so the fix needs a new library, archiver and node. A feed that starts before the archive does now fails, like one with such a cursor.
+
+**What remains.** If the node sends no time and the consumer's clock is wrong too, the feed starts up to 10 s early, or late by the time that its request waited at the archiver.
+A consumer's clock error below the duration of the call to the node is not detected, and shifts the start by at most that error. A larger one starts the feed early by the response's travel time.
+A node notices a step of its clock only at its next comparison with the cluster time.

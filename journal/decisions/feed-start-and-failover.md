@@ -14,7 +14,7 @@ Only the last option was built, so the others have no measurements.
 | The request has its age and the consumer's wall clock (chosen) | The age bounds the start from above, and the age plus 10 s from below. The wall clock only selects within that range. |
 
 With correct clocks, the start is exact to their error. With a wrong one, it is at most 10 s early, or late by the time that the last request waited.
-Trusting the consumer's clock was a wrong guess: one that was 8 s behind repeated history. The libraries now take the time from the node that names the archivers, minus the call's age when that answer arrives.
+Trusting the consumer's clock was a wrong guess: one that was 8 s behind repeated history. So was trusting the node that names the archivers: one that was 30 s ahead skipped transactions. The libraries now check their own time against that node's, which it sends only while its clock agrees with the cluster time.
 
 ## Slow links
 

@@ -234,6 +234,13 @@ class FeedReader:
         timeout = min(_BATCH_TIMEOUT_FACTOR * wait, _MAX_BATCH_TIMEOUT)
         self._batch_timeout = max(self._silence_timeout, timeout)
 
+    def _correct_start_time(self, node_time_us: int) -> None:
+        # The node read its clock between the request and the response. A start time outside the resulting
+        # range is wrong, and the lower bound replaces it, which skips no transaction.
+        min_time_us = max(node_time_us - int((time.monotonic() - self._start_time) * 1e6), 0)
+        if not min_time_us <= self._start_wall_time_us <= node_time_us - 1000 * self._request.start_age_ms:
+            self._start_wall_time_us = min_time_us
+
     def _read_stream(self, address: NodeAddress) -> Iterator[proto.FeedBatch]:
         channel = self._channel_factory.open_feed_channel(address)
         method = channel.unary_stream(
@@ -255,10 +262,8 @@ class FeedReader:
             if batch is None:
                 return
             if batch.server_addresses:
-                # The consumer's own time of day may be wrong.
                 if batch.node_time:
-                    age_us = int((time.monotonic() - self._start_time) * 1e6)
-                    self._start_wall_time_us = max(batch.node_time - age_us, 0)
+                    self._correct_start_time(batch.node_time)
                 return self._archivers.extendleft(reversed(batch.server_addresses))
             if batch.cursor != self._request.cursor:
                 self._adapt_batch_timeout(time.monotonic() - wait_start)

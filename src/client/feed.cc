@@ -179,12 +179,7 @@ class FeedReader {
       if (const auto& addresses = message_.server_addresses(); !addresses.empty()) {
         archivers_.insert(archivers_.begin(), addresses.begin(), addresses.end());
         node_attempt_count_ = Clock::now() < deadline_ ? 0 : node_attempt_count_ + node_count;
-        // The consumer's own time of day may be wrong.
-        if (message_.node_time() != 0) {
-          start_wall_time_ =
-              std::chrono::system_clock::time_point(std::chrono::microseconds(message_.node_time())) -
-              (Clock::now() - start_time_);
-        }
+        if (message_.node_time() != 0) correct_start_time(message_.node_time());
         return false;
       }
       if (message_.cursor() != request_.cursor()) adapt_batch_timeout(Clock::now() - wait_start);
@@ -211,6 +206,16 @@ class FeedReader {
     if (!archivers_.empty() || node_attempt_count_ < node_count) return false;
     throw FeedError(FeedError::Kind::kUnavailable, "the change feed is unavailable (" + address.target +
                                                        ": " + status.error_message() + ")");
+  }
+
+  // The node read its clock between the request and the response. A start time outside the resulting range
+  // is wrong, and the lower bound replaces it, which skips no transaction.
+  void correct_start_time(uint64_t node_time_us) {
+    const std::chrono::system_clock::time_point node_time{std::chrono::microseconds(node_time_us)};
+    const auto min_time = node_time - (Clock::now() - start_time_);
+    const auto max_time =
+        node_time - std::chrono::milliseconds(static_cast<int64_t>(request_.start_age_ms()));
+    if (start_wall_time_ < min_time || start_wall_time_ > max_time) start_wall_time_ = min_time;
   }
 
   void adapt_batch_timeout(Clock::duration wait) {

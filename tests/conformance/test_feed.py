@@ -185,6 +185,21 @@ def test_dates_its_call_by_the_clock_of_the_node(client, start_feed):
     assert 200_000 <= node_time - request.start_time <= (request.start_age_ms + 1) * 1000
 
 
+def test_keeps_its_own_start_time_if_a_delayed_node_time_agrees(client, start_feed):
+    archiver = start_feed([make_batch(b"1")])
+    redirect = proto.FeedBatch(server_addresses=[archiver.address])
+
+    def set_node_time():
+        time.sleep(0.2)
+        redirect.node_time = time.time_ns() // 1000
+        time.sleep(1)
+
+    node = start_feed([set_node_time, redirect])
+    client.connect(node)
+    assert client.read_feed().outcome == "ok"
+    assert archiver.requests[0].start_time == node.requests[0].start_time
+
+
 def test_gives_up_if_every_stream_fails_at_the_same_cursor(client, start_feed):
     # The pause keeps the failure from overtaking the batch.
     script = [proto.FeedBatch(cursor=b"0"), lambda: time.sleep(0.1), grpc.StatusCode.UNAVAILABLE]

@@ -232,6 +232,14 @@ export class FeedReader {
     return { ...request, clusterId, startTime, startAgeMs: Long.fromNumber(performance.now() - this.#startTime) };
   }
 
+  // The node read its clock between the request and the response. A start time outside the resulting range
+  // is wrong, and the lower bound replaces it, which skips no transaction.
+  #correctStartTime(nodeTime: number, requestAgeMs: number): void {
+    const minTime = nodeTime - (performance.now() - this.#startTime);
+    const maxTime = nodeTime - requestAgeMs;
+    if (this.#startWallTime < minTime || this.#startWallTime > maxTime) this.#startWallTime = minTime;
+  }
+
   #adaptBatchTimeout(wait: number): void {
     this.#batchTimeout = Math.min(Math.max(this.#silenceTimeout, BATCH_TIMEOUT_FACTOR * wait), MAX_BATCH_TIMEOUT_MS);
   }
@@ -258,9 +266,8 @@ export class FeedReader {
         clearTimeout(timer);
         if (batch.serverAddresses.length > 0) {
           this.#archivers.unshift(...batch.serverAddresses);
-          // The consumer's own time of day may be wrong.
           const nodeTime = Number(batch.nodeTime.toString()) / 1000;
-          if (nodeTime > 0) this.#startWallTime = nodeTime - (performance.now() - this.#startTime);
+          if (nodeTime > 0) this.#correctStartTime(nodeTime, Number(request.startAgeMs?.toString() ?? 0));
           return;
         }
         if (!cursor.equals(decodeBytes(batch.cursor))) this.#adaptBatchTimeout(performance.now() - waitStart);

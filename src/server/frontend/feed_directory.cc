@@ -5,12 +5,15 @@
 #include "base/clock.h"
 #include "config/address.h"
 #include "server/frontend/authorization.h"
+#include "server/runtime/peer_exchange.h"
 
 namespace tideline {
 namespace {
 
 // A DNS name and a port.
 constexpr size_t kMaxAddressBytes = 260;
+// The largest clock error with which a node sends FeedBatch.node_time.
+constexpr Duration kMaxNodeTimeError = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -20,8 +23,12 @@ grpc::Status check_feed_cluster(const v1::FeedRequest& request, const std::strin
           fmt::format("the server belongs to cluster {}, not {:.64}", cluster_id, request.cluster_id())};
 }
 
-FeedDirectory::FeedDirectory(std::string cluster_id, Authorizer& authorizer, FeedServers& servers)
-    : cluster_id_(std::move(cluster_id)), authorizer_(authorizer), servers_(servers) {}
+FeedDirectory::FeedDirectory(std::string cluster_id, Authorizer& authorizer, FeedServers& servers,
+                             const PeerExchange& peer_exchange)
+    : cluster_id_(std::move(cluster_id)),
+      authorizer_(authorizer),
+      servers_(servers),
+      peer_exchange_(peer_exchange) {}
 
 grpc::Status FeedDirectory::add_server(const v1::AnnounceFeedRequest& request) {
   if (request.cluster_id() != cluster_id_ || request.address().size() > kMaxAddressBytes ||
@@ -49,7 +56,11 @@ grpc::Status FeedDirectory::ReadFeed(grpc::ServerContext* context, const v1::Fee
             "no archiver serves the change feed; run `tideline archiver`, or `tideline cluster up --archive "
             "URL`"};
   }
-  batch.set_node_time(read_wall_clock().count());
+  // A node_time ahead of the cluster time makes the consumer skip transactions. Subtracting the error of a
+  // fast clock gives only an upper bound of the cluster time, so a node with a wrong clock sends 0.
+  if (!peer_exchange_.is_time_unknown() &&
+      std::chrono::abs(peer_exchange_.get_clock_error()) <= kMaxNodeTimeError)
+    batch.set_node_time(read_wall_clock().count());
   // The call then never waits for a caller that does not read.
   writer->WriteLast(batch, {});
   return grpc::Status::OK;

@@ -8,6 +8,7 @@
 namespace tideline {
 
 class Authorizer;
+class PeerExchange;
 
 // Fails with UNAVAILABLE, so that the caller tries another server, if `request` names another cluster.
 grpc::Status check_feed_cluster(const v1::FeedRequest& request, const std::string& cluster_id);
@@ -17,7 +18,8 @@ class FeedDirectory final : public v1::Feed::Service {
  public:
   static constexpr Duration kAnnouncementInterval = FeedServers::kAnnouncementInterval;
 
-  FeedDirectory(std::string cluster_id, Authorizer& authorizer, FeedServers& servers);
+  FeedDirectory(std::string cluster_id, Authorizer& authorizer, FeedServers& servers,
+                const PeerExchange& peer_exchange);
 
   grpc::Status add_server(const v1::AnnounceFeedRequest& request);
   grpc::Status ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
@@ -27,6 +29,7 @@ class FeedDirectory final : public v1::Feed::Service {
   const std::string cluster_id_;
   Authorizer& authorizer_;
   FeedServers& servers_;
+  const PeerExchange& peer_exchange_;
 };
 
 }  // namespace tideline

@@ -86,8 +86,9 @@ absl::Status Frontend::start_serving() {
   auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterService(&services_.api).RegisterService(&services_.health).RegisterService(&admin_service_);
-  feed_directory_ = std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer,
-                                                    monitor_.get_feed_servers());
+  feed_directory_ =
+      std::make_unique<FeedDirectory>(runtime_.get_config().cluster_id, services_.authorizer,
+                                      monitor_.get_feed_servers(), runtime_.get_peer_exchange());
   replica_service_ = make_replica_service(runtime_, services_.authorizer, *feed_directory_);
   builder.RegisterService(replica_service_.get()).RegisterService(feed_directory_.get());
   topology_service_ = make_topology_service(monitor_, services_.authorizer);

@@ -149,9 +149,8 @@ final class FeedReader {
           pendingTargets.addAll(
               0, batch.getServerAddressesList().stream().map(name -> new Target(name, null)).toList());
           nodeAttemptCount = hasTimedOut() ? nodeAttemptCount + nodeCount : 0;
-          // The consumer's own time of day may be wrong.
           if (batch.getNodeTime() != 0)
-            startWallTimeUs = batch.getNodeTime() - (long) (1000 * (client.getTime() - startTime));
+            correctStartTime(batch.getNodeTime());
           return false;
         }
         call.request(1);
@@ -189,6 +188,14 @@ final class FeedReader {
     call.sendMessage(request.build());
     call.halfClose();
     return call;
+  }
+
+  // The node read its clock between the request and the response. A start time outside the resulting range
+  // is wrong, and the lower bound replaces it, which skips no transaction.
+  private void correctStartTime(long nodeTimeUs) {
+    long minTimeUs = nodeTimeUs - (long) (1000 * (client.getTime() - startTime));
+    if (startWallTimeUs < minTimeUs || startWallTimeUs > nodeTimeUs - 1000 * request.getStartAgeMs())
+      startWallTimeUs = minTimeUs;
   }
 
   private boolean hasTimedOut() {
