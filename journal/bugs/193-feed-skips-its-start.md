@@ -15,7 +15,7 @@
 
 **A second regression.** A third tester (a model) set one node's clock 30 s ahead, and a feed through it skipped payments that were sent after the call. A slow node repeated history, and so did a node 110 ms away, because the library counted the response's travel time as age.
 A node now sends its time only if the cluster time is known and its clock error is at most 10 ms. Subtracting the error would give only an upper bound, which can still skip. A library keeps its own time if the node's reading can have been taken between request and response, and otherwise takes the earliest possible start.
-`test_keeps_its_own_start_time_if_a_delayed_node_time_agrees` shows the library's part. The node's part has no test in the project yet.
+`test_keeps_its_own_start_time_if_a_delayed_node_time_agrees` shows the library's part. `test_node_with_a_wrong_clock_sends_no_node_time` shows the node's.
 
 **Cost.** Three new fields, so the fix needs a new library, archiver and node. A feed that starts before the archive does now fails, like one with such a cursor.
 
