@@ -43,3 +43,9 @@ Since [bug 226](../bugs/226-crash-loop-goes-unnoticed.md), fast restarts count a
 No assertion or timeout has changed, and no test of these fixtures is about the probation. The scenarios `NodeWithFourShards.*Probation*` check it at its default, also for planned restarts.
 
 What is lost: a probation without cause on real processes would now delay these tests by seconds, and go unnoticed. This verdict comes from reading.
+
+## `SaturatedLink.LeadersWithEqualBacklogsGetEqualShares`
+
+It counts two shards' epochs from 2 to 4 s after a crash. The fix of bug 170 shortened the default `arbiter_delay` from 5 to 2 s, which put one shard's change of voters into that window, and the
+ratio became 36 to 27. Over twelve random streams it ranged from 0.73 to 1.33 with the new default, and from 0.84 to 1.21 with the old one. The fixture now sets 5 s, so the test has its former
+conditions, workload and bound.

@@ -36,6 +36,8 @@ class SaturatedLink : public Scenario {
   void configure_cluster(ClusterSpec& spec) override {
     spec.options.memory_limits.guaranteed_replica_bytes = 16 << 10;
     spec.options.memory_limits.epoch_packet_bytes = 256 << 10;
+    // The tests count epochs, and moving the crashed node's vote adds some to only one of the two shards.
+    spec.options.arbiter_delay = 5s;
   }
 
   SendHandle submit_large_put(Site shard) {
