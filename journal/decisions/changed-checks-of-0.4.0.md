@@ -49,3 +49,9 @@ What is lost: a probation without cause on real processes would now delay these 
 It counts two shards' epochs from 2 to 4 s after a crash. The fix of bug 170 shortened the default `arbiter_delay` from 5 to 2 s, which put one shard's change of voters into that window, and the
 ratio became 36 to 27. Over twelve random streams it ranged from 0.73 to 1.33 with the new default, and from 0.84 to 1.21 with the old one. The fixture now sets 5 s, so the test has its former
 conditions, workload and bound.
+
+A second reader (a model) accepted that, and noted that fairness during a change of voters is untested. It judged three other changes looser than what they replaced, each after a change of the product:
+
+- The feed's test of its timeout: each silent archiver can now add 5 s.
+- `NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone` now reloads the cluster file. Recovery with an outdated file is lost, and has no expected failure.
+- `PurgeLeavesNoNameOfAPlainItemAndStillProtectsIt` expects four bytes instead of one, so a short name survives whole.

@@ -36,8 +36,6 @@ class SaturatedLink : public Scenario {
   void configure_cluster(ClusterSpec& spec) override {
     spec.options.memory_limits.guaranteed_replica_bytes = 16 << 10;
     spec.options.memory_limits.epoch_packet_bytes = 256 << 10;
-    // The tests count epochs, and moving the crashed node's vote adds some to only one of the two shards.
-    spec.options.arbiter_delay = 5s;
   }
 
   SendHandle submit_large_put(Site shard) {
@@ -61,7 +59,16 @@ TEST_F(SaturatedLink, BacklogOfOneShardDoesNotStarveALaterShardOfItsWorker) {
   move_leader(kVirginia, kVirginia);
 }
 
-TEST_F(SaturatedLink, LeadersWithEqualBacklogsGetEqualShares) {
+// The test counts epochs, and moving the crashed node's vote would add some to only one of the two shards.
+class SaturatedLinkWithFixedVoters : public SaturatedLink {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    SaturatedLink::configure_cluster(spec);
+    spec.options.arbiter_delay = 5s;
+  }
+};
+
+TEST_F(SaturatedLinkWithFixedVoters, LeadersWithEqualBacklogsGetEqualShares) {
   move_leader(kVirginia, kOregon);
   get_node(kTokyo).crash_process();
   run_for(2s);
