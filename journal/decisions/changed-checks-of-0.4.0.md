@@ -55,3 +55,8 @@ A second reader (a model) accepted that, and noted that fairness during a change
 - The feed's test of its timeout: each silent archiver can now add 5 s.
 - `NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone` now reloads the cluster file. Recovery with an outdated file is lost, and has no expected failure.
 - `PurgeLeavesNoNameOfAPlainItemAndStillProtectsIt` expects four bytes instead of one, so a short name survives whole.
+
+## `LocalClusterTest.RecoversFromEachDiskFault`
+
+It kills one node four times, and waits 120 s for its shard to return. Since the fix of bug 226 fast restarts count too, so the documented probation after the fourth failure is 120 s, and the test timed
+out in one of three runs. It now sets `leader_probation` to 1 s, as the system fixture does. This change has had no second reader.

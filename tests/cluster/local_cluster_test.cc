@@ -73,6 +73,8 @@ TEST_F(LocalClusterTest, StartRepairsAPartlyRunningCluster) {
 }
 
 TEST_F(LocalClusterTest, RecoversFromEachDiskFault) {
+  // The node fails four times, and the default probation would then last as long as kTimeout.
+  options_.protocol.emplace().leader_probation = 1s;
   const auto cluster = start_cluster();
   const auto restart_node = [&] {
     cluster->start_node(0);
