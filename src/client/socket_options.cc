@@ -28,17 +28,26 @@ struct Mutator {
   std::shared_ptr<ChannelSocket> socket;
 };
 
+// gRPC already orders the creation, the uses and the destruction of a mutator on its threads. This repeats
+// that order where ThreadSanitizer can see it.
+constinit std::mutex mutator_mutex;
+
 constexpr MutatorFunctions kFunctions{
     .configure_socket =
         [](int descriptor, grpc_socket_mutator* mutator) {
           rpc::replace_bbr(descriptor);
+          const std::lock_guard lock(mutator_mutex);
           if (const auto& socket = reinterpret_cast<Mutator*>(mutator)->socket)
             socket->assign_descriptor(descriptor);
           return true;
         },
     .compare_mutators = [](grpc_socket_mutator* first,
                            grpc_socket_mutator* second) { return (first > second) - (first < second); },
-    .destroy_mutator = [](grpc_socket_mutator* mutator) { delete reinterpret_cast<Mutator*>(mutator); },
+    .destroy_mutator =
+        [](grpc_socket_mutator* mutator) {
+          const std::lock_guard lock(mutator_mutex);
+          delete reinterpret_cast<Mutator*>(mutator);
+        },
     .configure_socket_by_usage = nullptr};
 
 // Returns 0 unless `descriptor` is a socket.
@@ -66,9 +75,11 @@ void ChannelSocket::shut_down() {
 }
 
 void add_socket_options(grpc::ChannelArguments& arguments, std::shared_ptr<ChannelSocket> socket) {
+  std::unique_lock lock(mutator_mutex);
+  auto* const mutator = new Mutator{&kFunctions, {1}, std::move(socket)};
+  lock.unlock();
   // SetSocketMutator takes the one reference.
-  arguments.SetSocketMutator(
-      reinterpret_cast<grpc_socket_mutator*>(new Mutator{&kFunctions, {1}, std::move(socket)}));
+  arguments.SetSocketMutator(reinterpret_cast<grpc_socket_mutator*>(mutator));
 }
 
 }  // namespace tideline::client
