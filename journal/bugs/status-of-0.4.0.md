@@ -23,3 +23,10 @@ Each bug's own entry has its cost. Bugs from 252 on were found by the testers (m
 Five testers read the fixes, and tried them on the real system. They found about 25 faults, and over half were regressions that the fixes' own tests had passed: among them a prune that deleted
 kept bases, an import that reported missing rows as imported, and a feed that skipped payments beside one wrong clock. Several of the repairs had faults again.
 The last repairs, of the offered topology, imported history, the feed's start and the renewed import, have had no tester yet.
+
+## One run of the scripts, on `1efa033d` and a saturated machine
+
+- Of 95 scripts of open bugs, 91 passed. Those of 221 and 231 failed, one is in the table above, and `feed_cannot_start_in_long_archive` passed after a correction of bug 182's fix.
+- Of 125 scripts of earlier fixes, 119 passed. `election_storm` and `bulk_loader_unfairness` missed their latencies, as they did before. Three failed their setup: two need the first release's
+  program, and `catch_up_fills_disk` was refused by a full disk.
+- `rolling_restart_aborts_retried_sends` had two aborts with `vote_timeout`. Six repeats passed, as did six of 0.3.0. The cause is not traced.
