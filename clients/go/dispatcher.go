@@ -32,7 +32,6 @@ type dispatcher struct {
 	lastActiveTime time.Duration
 	lastTag        uint64
 	highestToken   []byte
-	resendBudget   int
 	resendPacer    resendPacer
 	// Buffers of startSend.
 	sendFields        pb.Transaction
@@ -42,7 +41,7 @@ type dispatcher struct {
 func newDispatcher(endpoints *endpointSet, options Options) *dispatcher {
 	return &dispatcher{
 		endpointSet: endpoints, requests: map[*request]struct{}{},
-		nextExpiryTime: never, resendBudget: options.ResendBudget, resendPacer: resendPacer{maxResendCredit},
+		nextExpiryTime: never, resendPacer: resendPacer{resendBudget: options.ResendBudget, credit: maxResendCredit},
 	}
 }
 
@@ -133,7 +132,7 @@ func (d *dispatcher) resendDelayedRequests(now time.Duration) {
 			continue
 		}
 		isRefused := r.lastFailure.GetAbortReason() == pb.AbortReason_OVERLOADED
-		if isRefused && now >= r.sendTime && isResendLate(r, now) {
+		if isRefused && now >= r.sendTime && d.resendPacer.checkLateness(r, now) {
 			d.interruptRequest(r, "the cluster is overloaded, and a resend could not be confirmed before the timeout", context.DeadlineExceeded)
 			continue
 		}
@@ -276,8 +275,8 @@ func (d *dispatcher) handleFailedSend(r *request, answer *pb.Answer, now time.Du
 		return
 	}
 	if answer.AbortReason == pb.AbortReason_OVERLOADED {
-		d.resendPacer.recordRefusal()
-		exceedsBudget := len(d.delayedRequests) >= d.resendBudget && len(d.requests) > maxExemptRequestCount
+		d.resendPacer.recordRefusal(len(d.delayedRequests), len(d.requests), now)
+		exceedsBudget := d.resendPacer.exceedsBudget(len(d.delayedRequests), len(d.requests), now)
 		// A request that may have taken effect is always resent, because only that settles it.
 		if exceedsBudget && r.abortCount == r.sendCount && !r.isPinRenewal {
 			d.interruptRequest(r, "the cluster is overloaded, and the resend budget is exhausted", nil)

@@ -6,16 +6,41 @@ const (
 	// So few requests are no backlog.
 	maxExemptRequestCount = 256
 	maxResendCredit       = 1024
-	// Resends pause while more than about 3% of the sends are refused.
-	refusalCost = 32
+	// Resends pause while more than a fifth of the sends are refused.
+	refusalCost = 4
+	// An overload begins once the backlog has grown in more than maxGrowthCount intervals, which is 2 s, and a
+	// request has waited for longWait. It ends after overloadHoldTime without a refusal.
+	growthInterval   = 250 * time.Millisecond
+	maxGrowthCount   = 8
+	longWait         = 2 * time.Second
+	overloadHoldTime = 500 * time.Millisecond
+	// With such a budget, the caller prefers to wait in an overload too.
+	minUnlimitedBudget = 1_000_000
 )
 
 // A resendPacer permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity.
-type resendPacer struct{ credit int }
+// A backlog that keeps growing is the surplus of an overload, and ends.
+type resendPacer struct {
+	resendBudget, credit int
+	// Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+	peakCount, growthCount  int
+	hasLongWait             bool
+	nextGrowthTime, holdEnd time.Duration
+}
 
-// isResendLate returns whether r has had no effect, and a resend would probably execute but time out.
-func isResendLate(r *request, now time.Duration) bool {
-	return r.abortCount == r.sendCount && r.deadline-now < minDuration(time.Second, (r.deadline-r.startTime)/4)
+func (p *resendPacer) isOverloaded(now time.Duration) bool {
+	return p.growthCount > maxGrowthCount && p.hasLongWait && now < p.holdEnd
+}
+
+// checkLateness returns whether r has had no effect, and a resend would probably be refused or time out.
+func (p *resendPacer) checkLateness(r *request, now time.Duration) bool {
+	p.hasLongWait = p.hasLongWait || now-r.startTime >= longWait
+	return r.abortCount == r.sendCount &&
+		(p.isOverloaded(now) || r.deadline-now < minDuration(time.Second, (r.deadline-r.startTime)/4))
+}
+
+func (p *resendPacer) exceedsBudget(waitingCount, unfinishedCount int, now time.Duration) bool {
+	return (waitingCount >= p.resendBudget || p.isOverloaded(now)) && unfinishedCount > maxExemptRequestCount
 }
 
 func (p *resendPacer) recordConfirmation() {
@@ -24,9 +49,24 @@ func (p *resendPacer) recordConfirmation() {
 	}
 }
 
-func (p *resendPacer) recordRefusal() {
+func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.Duration) {
 	if p.credit -= refusalCost; p.credit < -maxResendCredit {
 		p.credit = -maxResendCredit
+	}
+	hasBacklog := waitingCount > maxExemptRequestCount
+	if !p.isOverloaded(now) && (!hasBacklog || now >= p.holdEnd) {
+		p.peakCount, p.growthCount, p.hasLongWait = 0, 0, false
+	}
+	p.holdEnd = now + overloadHoldTime
+	// A caller that bounds its unfinished requests sets no new peak, however long they wait.
+	isGrowing := unfinishedCount > p.peakCount || waitingCount >= p.resendBudget
+	if !hasBacklog || !isGrowing || p.resendBudget >= minUnlimitedBudget {
+		return
+	}
+	p.peakCount = unfinishedCount
+	if now >= p.nextGrowthTime {
+		p.nextGrowthTime = now + growthInterval
+		p.growthCount++
 	}
 }
 

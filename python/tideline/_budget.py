@@ -10,8 +10,16 @@ from ._request import Request
 # So few requests are no backlog.
 _MAX_EXEMPT_REQUEST_COUNT = 256
 _MAX_CREDIT = 1024
-# Resends pause while more than about 3% of the sends are refused.
-_REFUSAL_COST = 32
+# Resends pause while more than a fifth of the sends are refused.
+_REFUSAL_COST = 4
+# An overload begins once the backlog has grown in more than _MAX_GROWTH_COUNT intervals, which is 2 s, and a
+# request has waited for _LONG_WAIT. It ends after _OVERLOAD_HOLD_TIME without a refusal.
+_GROWTH_INTERVAL = 0.25
+_MAX_GROWTH_COUNT = 8
+_LONG_WAIT = 2.0
+_OVERLOAD_HOLD_TIME = 0.5
+# With such a budget, the caller prefers to wait in an overload too.
+_MIN_UNLIMITED_BUDGET = 1_000_000
 
 
 class ResendPacer:
@@ -20,6 +28,10 @@ class ResendPacer:
     def __init__(self, resend_budget: int) -> None:
         self._resend_budget = resend_budget
         self._credit = _MAX_CREDIT
+        # Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+        self._peak_count = self._growth_count = 0
+        self._has_long_wait = False
+        self._next_growth_time = self._hold_end = 0.0
         self._requests: set[Request] = set()
         # Those whose delay has passed.
         self._due_requests: OrderedDict[Request, None] = OrderedDict()
@@ -28,11 +40,29 @@ class ResendPacer:
         if self._credit < _MAX_CREDIT:
             self._credit += 1
 
-    def record_refusal(self) -> None:
+    def record_refusal(self, unfinished_count: int, now: float) -> None:
         self._credit = max(self._credit - _REFUSAL_COST, -_MAX_CREDIT)
+        has_backlog = len(self._requests) > _MAX_EXEMPT_REQUEST_COUNT
+        if not self._is_overloaded(now) and (not has_backlog or now >= self._hold_end):
+            self._peak_count = self._growth_count = 0
+            self._has_long_wait = False
+        self._hold_end = now + _OVERLOAD_HOLD_TIME
+        if not has_backlog or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
+            return
+        # A caller that bounds its unfinished requests sets no new peak, however long they wait.
+        if unfinished_count <= self._peak_count and len(self._requests) < self._resend_budget:
+            return
+        self._peak_count = unfinished_count
+        if now >= self._next_growth_time:
+            self._next_growth_time = now + _GROWTH_INTERVAL
+            self._growth_count += 1
 
-    def exceeds_budget(self, unfinished_count: int) -> bool:
-        return len(self._requests) >= self._resend_budget and unfinished_count > _MAX_EXEMPT_REQUEST_COUNT
+    def exceeds_budget(self, unfinished_count: int, now: float) -> bool:
+        is_used_up = len(self._requests) >= self._resend_budget or self._is_overloaded(now)
+        return is_used_up and unfinished_count > _MAX_EXEMPT_REQUEST_COUNT
+
+    def _is_overloaded(self, now: float) -> bool:
+        return self._growth_count > _MAX_GROWTH_COUNT and self._has_long_wait and now < self._hold_end
 
     def add_request(self, request: Request) -> None:
         self._requests.add(request)
@@ -48,12 +78,14 @@ class ResendPacer:
         self._due_requests.pop(request, None)
 
     def find_late_request(self, now: float) -> Request | None:
-        """Return the next request if it has had no effect, and a resend would execute but time out."""
+        """Return the next request if it has had no effect, and a resend would be refused or time out."""
         request = next(iter(self._due_requests), None)
         if request is None or request.counts.abort_count < request.counts.send_count:
             return None
+        self._has_long_wait |= now - request.first_send_time >= _LONG_WAIT
         deadline = request.submission.deadline
-        return request if deadline - now < min(1.0, (deadline - request.first_send_time) / 4) else None
+        is_late = deadline - now < min(1.0, (deadline - request.first_send_time) / 4)
+        return request if is_late or self._is_overloaded(now) else None
 
     def take_request(self, unfinished_count: int) -> Request | None:
         """Return a request that may be resent now."""

@@ -27,6 +27,7 @@ _MAX_BATCH_BYTES = 1 << 20
 # The limit of a node.
 _MAX_BATCH_REQUEST_COUNT = 65_536
 _MIN_EXPIRY_INTERVAL = 0.02
+_EXHAUSTED_BUDGET_MESSAGE = "the cluster is overloaded, and resend_budget is used up"
 _LATE_RESEND_MESSAGE = "the cluster is overloaded, and a resend could not be confirmed before the timeout"
 _EXECUTED_OUTCOMES = (proto.COMMITTED, proto.REJECTED)
 _PINNED_KINDS = (RequestKind.PINNED_READ, RequestKind.PIN_RENEWAL)
@@ -298,13 +299,14 @@ class Dispatcher:
             return self._end_unsettled(request, "the pinned snapshot has expired")
         if request.abort_reason is AbortReason.OVERLOADED:
             counts.refusal_count += 1
-            self._resend_pacer.record_refusal()
+            now = time.monotonic()
+            self._resend_pacer.record_refusal(len(self._active_requests), now)
             # A request that may have taken effect is always resent, because only that settles it.
             needs_budget = request.submission.allow_resend and counts.abort_count == counts.send_count
-            if needs_budget and self._resend_pacer.exceeds_budget(len(self._active_requests)):
-                return self._end_unsettled(request, "the cluster is overloaded, and resend_budget is used up")
             # A pin would expire behind a backlog.
             if request.submission.kind is not RequestKind.PIN_RENEWAL:
+                if needs_budget and self._resend_pacer.exceeds_budget(len(self._active_requests), now):
+                    return self._end_unsettled(request, _EXHAUSTED_BUDGET_MESSAGE)
                 self._resend_pacer.add_request(request)
         self._resend_or_end(request, request.retry_after)
 

@@ -346,11 +346,14 @@ void EndpointSet::record_stream_end(int index, const grpc::Status& status, Clock
   endpoint.next_connect_time = now + kReconnectInterval;
 }
 
-std::string EndpointSet::describe_current() const {
+void EndpointSet::append_current_state(std::string& message) const {
   const Endpoint& endpoint = endpoints_[current_index_];
-  if (!endpoint.error.empty()) return endpoint.address.target + ": " + endpoint.error;
-  return endpoint.address.target +
-         (endpoint.is_open() ? " is connected" : " has not accepted the connection");
+  message += endpoint.address.target;
+  if (endpoint.error.empty()) {
+    message += endpoint.is_open() ? " is connected" : " has not accepted the connection";
+  } else {
+    message.append(": ").append(endpoint.error);
+  }
 }
 
 void EndpointSet::cancel_streams() {

@@ -84,8 +84,8 @@ class EndpointSet {
   // Call it after the sends that the message ends have been recorded.
   void record_message(int index, bool has_confirmation, Clock::time_point now);
   void record_stream_end(int index, const grpc::Status& status, Clock::time_point now);
-  // Returns the state of the current endpoint, for an error message.
-  std::string describe_current() const;
+  // Appends the state of the current endpoint to an error message.
+  void append_current_state(std::string& message) const;
 
   void cancel_streams();
   // Destroys the ended streams that gRPC is done with, and returns whether none is left.

@@ -83,7 +83,7 @@ void RequestTracker::queue_paced_requests(Clock::time_point now) {
     Request* request = find_request(tag);
     if (request == nullptr) continue;
     if (send_time <= now && request->counts.abort_count == request->counts.send_count &&
-        now > ResendPacer::get_last_resend_time(request->first_send_time, request->deadline)) {
+        resend_pacer_.check_lateness(request->first_send_time, request->deadline, now)) {
       end_unsettled(*request,
                     "the cluster is overloaded, and a resend could not be confirmed before the timeout");
       continue;
@@ -277,11 +277,11 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
   const bool is_refused = answer.abort_reason == AbortReason::kOverloaded;
   if (is_refused) {
     ++request.counts.refusal_count;
-    resend_pacer_.record_refusal();
+    resend_pacer_.record_refusal(paced_count_, active_count_, now);
     // A request that may have taken effect is always resent, because only that settles it.
     const bool has_no_effect = request.counts.abort_count == request.counts.send_count;
-    const bool exceeds_budget =
-        paced_count_ >= resend_budget_ && active_count_ > ResendPacer::kMaxExemptRequestCount;
+    const bool exceeds_budget = request.kind != RequestKind::kPinRenewal &&
+                                resend_pacer_.exceeds_budget(paced_count_, active_count_, now);
     if (has_no_effect && (!request.allow_resend || exceeds_budget)) {
       return end_unsettled(request, request.allow_resend
                                         ? "the cluster is overloaded, and resend_budget is used up"
@@ -348,13 +348,13 @@ void RequestTracker::end_all_requests() {
 }
 
 void RequestTracker::end_unsettled(Request& request, std::string_view cause) {
-  std::string message = std::string(cause) + " (sends: " + std::to_string(request.counts.send_count);
-  if (request.counts.abort_count > 0) {
-    message += "; last abort: ";
-    message += to_string(request.abort_reason);
-  }
-  if (request.cause != Cause::kNone) message += "; cause: " + to_string(request.cause);
-  end_request(request, request.get_unsettled_outcome(), message + "; " + endpoints_.describe_current() + ")");
+  // An overload ends most requests here, so the message reuses its buffer.
+  message_.assign(cause).append(" (sends: ").append(std::to_string(request.counts.send_count));
+  if (request.counts.abort_count > 0)
+    message_.append("; last abort: ").append(to_string(request.abort_reason));
+  if (request.cause != Cause::kNone) message_.append("; cause: ").append(to_string(request.cause));
+  endpoints_.append_current_state(message_.append("; "));
+  end_request(request, request.get_unsettled_outcome(), message_.append(")"));
 }
 
 void RequestTracker::end_request(Request& request, Outcome outcome, std::string_view message) {

@@ -20,7 +20,7 @@ class RequestTracker final : public EndpointSet::Listener {
             2 * std::min<std::chrono::milliseconds>(options.failover_timeout, std::chrono::years(1))),
         on_abort_(options.on_abort),
         on_failed_send_(options.on_failed_send),
-        resend_budget_(options.resend_budget),
+        resend_pacer_(options.resend_budget),
         endpoints_(options, queue, *this) {}
 
   EndpointSet& get_endpoints() { return endpoints_; }
@@ -73,7 +73,6 @@ class RequestTracker final : public EndpointSet::Listener {
   const Clock::duration alternative_delay_;
   const std::function<void(AbortReason)> on_abort_;
   const std::function<void(Cause)> on_failed_send_;
-  const size_t resend_budget_;
   ResendPacer resend_pacer_;
   EndpointSet endpoints_;
   // Indexed by Request::get_index. An element is null unless its request is active.
@@ -95,6 +94,7 @@ class RequestTracker final : public EndpointSet::Listener {
   std::string highest_token_;
   // Passed to every callback, so that its buffers are reused.
   Result result_;
+  std::string message_;
 };
 
 }  // namespace tideline::client

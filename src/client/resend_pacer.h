@@ -1,5 +1,6 @@
-// Paces the resends of refused requests by the cluster's confirmations, so that a backlog uses only spare
-// capacity. journal/decisions/backlog-in-clients.md has the reasons. Not thread-safe.
+// Decides whether and when a refused request is resent. The backlog of a burst waits, and is resent at the
+// pace of the cluster's confirmations. A backlog that keeps growing is the surplus of an overload, and ends.
+// journal/decisions/backlog-in-clients.md has the reasons. Not thread-safe.
 #pragma once
 
 #include <algorithm>
@@ -14,14 +15,44 @@ class ResendPacer {
   // So few requests are no backlog.
   static constexpr size_t kMaxExemptRequestCount = 256;
 
-  // A later resend would probably execute but time out, which turns a certain failure into an unknown
-  // outcome.
-  static Clock::time_point get_last_resend_time(Clock::time_point start_time, Clock::time_point deadline) {
-    return deadline - std::min<Clock::duration>(std::chrono::seconds(1), (deadline - start_time) / 4);
-  }
+  explicit ResendPacer(size_t resend_budget) : resend_budget_(resend_budget) {}
 
   void record_confirmation() { credit_ = std::min(credit_ + 1, kMaxCredit); }
-  void record_refusal() { credit_ = std::max(credit_ - kRefusalCost, -kMaxCredit); }
+
+  // `waiting_count` of the client's `unfinished_count` requests wait for a resend.
+  void record_refusal(size_t waiting_count, size_t unfinished_count, Clock::time_point now) {
+    credit_ = std::max(credit_ - kRefusalCost, -kMaxCredit);
+    const bool has_backlog = waiting_count > kMaxExemptRequestCount;
+    if (!is_overloaded(now) && (!has_backlog || now >= hold_end_)) {
+      peak_count_ = growth_count_ = 0;
+      has_long_wait_ = false;
+    }
+    hold_end_ = now + kOverloadHoldTime;
+    if (!has_backlog || resend_budget_ >= kMinUnlimitedBudget) return;
+    // A caller that bounds its unfinished requests sets no new peak, however long they wait.
+    if (unfinished_count <= peak_count_ && waiting_count < resend_budget_) return;
+    peak_count_ = unfinished_count;
+    if (now < next_growth_time_) return;
+    next_growth_time_ = now + kGrowthInterval;
+    ++growth_count_;
+  }
+
+  // These return whether a refused request without effect must end: the first for one that waits already, and
+  // the second for a further one.
+  bool check_lateness(Clock::time_point start_time, Clock::time_point deadline, Clock::time_point now) {
+    has_long_wait_ |= now - start_time >= kLongWait;
+    // A later resend would probably execute but time out, which turns a certain failure into an unknown
+    // outcome.
+    return is_overloaded(now) ||
+           deadline - now < std::min<Clock::duration>(std::chrono::seconds(1), (deadline - start_time) / 4);
+  }
+  bool exceeds_budget(size_t waiting_count, size_t unfinished_count, Clock::time_point now) const {
+    return (waiting_count >= resend_budget_ || is_overloaded(now)) &&
+           unfinished_count > kMaxExemptRequestCount;
+  }
+  bool is_overloaded(Clock::time_point now) const {
+    return growth_count_ > kMaxGrowthCount && has_long_wait_ && now < hold_end_;
+  }
 
   // Returns whether a refused request may be resent now, beside `in_flight_count` requests.
   bool permit_resend(size_t in_flight_count) {
@@ -32,10 +63,25 @@ class ResendPacer {
 
  private:
   static constexpr int kMaxCredit = 1024;
-  // Resends pause while more than about 3% of the sends are refused.
-  static constexpr int kRefusalCost = 32;
+  // Resends pause while more than a fifth of the sends are refused.
+  static constexpr int kRefusalCost = 4;
+  // An overload begins once the backlog has grown in more than kMaxGrowthCount intervals, which is 2 s, and a
+  // request has waited for kLongWait. It ends after kOverloadHoldTime without a refusal.
+  static constexpr Clock::duration kGrowthInterval = std::chrono::milliseconds(250);
+  static constexpr size_t kMaxGrowthCount = 8;
+  static constexpr Clock::duration kLongWait = std::chrono::seconds(2);
+  static constexpr Clock::duration kOverloadHoldTime = std::chrono::milliseconds(500);
+  // With such a budget, the caller prefers to wait in an overload too.
+  static constexpr size_t kMinUnlimitedBudget = 1'000'000;
 
+  const size_t resend_budget_;
   int credit_ = kMaxCredit;
+  // Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+  size_t peak_count_ = 0;
+  size_t growth_count_ = 0;
+  bool has_long_wait_ = false;
+  Clock::time_point next_growth_time_;
+  Clock::time_point hold_end_;
 };
 
 }  // namespace tideline::client

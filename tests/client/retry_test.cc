@@ -1,5 +1,4 @@
 // The outcome of requests on one node.
-#include "client/resend_pacer.h"
 #include "client/test_support.h"
 
 namespace tideline::client {
@@ -166,33 +165,6 @@ TEST(RetryTest, HandsRefusalsToCallerBeyondResendBudget) {
   ASSERT_TRUE(wait_until([&] { return refused_count >= kRequestCount - 256; }));
   EXPECT_EQ(client.look_up("alice", "id", {.allow_resend = false}).counts.refusal_count, 1);
   EXPECT_EQ(refused_count, kRequestCount - 256);
-}
-
-TEST(RetryTest, PacerResendsOncePerConfirmationAfterRefusalsEnd) {
-  ResendPacer pacer;
-  for (int count = 0; count < 100'000; ++count) pacer.record_refusal();
-  EXPECT_TRUE(pacer.permit_resend(255));
-  for (int count = 0; count < 1024; ++count) pacer.record_confirmation();
-  EXPECT_FALSE(pacer.permit_resend(256));
-  pacer.record_confirmation();
-  EXPECT_TRUE(pacer.permit_resend(256));
-  EXPECT_FALSE(pacer.permit_resend(256));
-}
-
-// Known issue 250. Beside 256 new requests in flight, refused ones wait for as long as the overload lasts.
-TEST(RetryTest, ExpectedFailureOfPacerAtFourPercentRefusals) {
-  ResendPacer pacer;
-  const auto count_resends = [&](int send_count) {
-    int resend_count = 0;
-    for (int index = 0; index < send_count; ++index) {
-      index % 25 == 0 ? pacer.record_refusal() : pacer.record_confirmation();
-      resend_count += pacer.permit_resend(ResendPacer::kMaxExemptRequestCount) ? 1 : 0;
-    }
-    return resend_count;
-  };
-  // These use up the initial credit.
-  ASSERT_GT(count_resends(10'000), 0);
-  EXPECT_EQ(count_resends(100'000), 0);
 }
 
 TEST(RetryTest, AbortedLookUpIsUnknown) {

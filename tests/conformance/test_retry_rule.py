@@ -158,17 +158,38 @@ def test_resend_budget_ends_refused_requests(client, start_node):
 
 
 def test_refused_request_waits_for_confirmations(client, start_node):
-    # A refusal and its resend cost 33 of the initial credit of 1,024, so the last refusal leaves -31.
-    node = start_node(*300 * [[]], *32 * [[make_refusal(1)]], [COMMITTED])
+    # Of the initial credit of 1,024, a refusal costs 4 and a resend 1. So the thirteenth short refusal leaves
+    # 0, and the last refusal -32.
+    refusals = *240 * [[LAST_REFUSAL]], *13 * [[make_refusal(1)]], *8 * [[LAST_REFUSAL]]
+    node = start_node(*300 * [[]], *refusals, [COMMITTED])
     client.connect(node)
     fill_client(client, node)
+    for _ in range(240):
+        client.execute(DEPOSIT)
     refused_call = client.submit(DEPOSIT)
-    wait_until(lambda: len(node.sends) == 332)
-    for _ in range(31):
+    wait_until(lambda: len(node.sends) == 553)
+    for _ in range(8):
+        assert client.execute(DEPOSIT).outcome == "aborted"
+    for _ in range(32):
         client.commit(DEPOSIT)
-    assert len(node.sends) == 363
+    assert len(node.sends) == 593
     client.commit(DEPOSIT)
-    assert (refused_call.wait_for_result().outcome, len(node.sends)) == ("committed", 365)
+    assert (refused_call.wait_for_result().outcome, len(node.sends)) == ("committed", 595)
+
+
+def test_refused_requests_end_once_their_backlog_keeps_growing(client, start_node):
+    node = start_node(*300 * [[]], [make_refusal(1)])
+    client.connect(node, timeout_ms=10 * TIMEOUT_SECONDS * 1000)
+    fill_client(client, node)
+    calls = [client.submit(DEPOSIT) for _ in range(300)]
+
+    def submit_and_find_ended_call():
+        calls.append(client.submit(DEPOSIT))
+        return any(not call.events.empty() for call in calls)
+
+    wait_until(submit_and_find_ended_call)
+    result = next(call for call in calls if not call.events.empty()).wait_for_result()
+    assert result.outcome == "aborted" and "overloaded" in result.message
 
 
 def test_refused_request_is_not_resent_just_before_its_deadline(client, start_node):

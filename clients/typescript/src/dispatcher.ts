@@ -3,7 +3,7 @@ import { Writer } from "protobufjs/minimal";
 import { api } from "./api";
 import { type Endpoint, type EndpointSet, type FeedTargets, IDLE_TIMEOUTS, isProbeTag } from "./endpoints";
 import type { Request } from "./request";
-import { isResendLate, MAX_EXEMPT_REQUEST_COUNT, ResendPacer } from "./resend_pacer";
+import { ResendPacer } from "./resend_pacer";
 import { decodeAnswer, decodeBytes, EMPTY_BYTES, isExecuted, type Result, type SnapshotResult } from "./result";
 
 const { AbortReason, Outcome } = api;
@@ -31,13 +31,15 @@ export class Dispatcher {
   #lastActiveTime = -Infinity;
   #lastTag = 0;
   #highestToken = EMPTY_BYTES;
-  readonly #resendPacer = new ResendPacer();
+  readonly #resendPacer: ResendPacer;
   #isClosed = false;
 
   constructor(
     readonly endpointSet: EndpointSet,
-    private readonly resendBudget: number,
-  ) {}
+    resendBudget: number,
+  ) {
+    this.#resendPacer = new ResendPacer(resendBudget);
+  }
 
   submitRequest(request: Request, timeout: number, now: number): void {
     request.startTime = now;
@@ -181,7 +183,7 @@ export class Dispatcher {
       return;
     }
     const reason = request.lastFailure?.abortReason;
-    if (reason === AbortReason.OVERLOADED && isResendLate(request, now)) {
+    if (reason === AbortReason.OVERLOADED && this.#resendPacer.checkLateness(request, now)) {
       const message = "the cluster is overloaded, and a resend could not be confirmed before the timeout";
       this.interruptRequest(request, message);
       return;
@@ -251,13 +253,13 @@ export class Dispatcher {
     request.lastFailure = answer;
     if (answer.outcome === Outcome.ABORTED) request.abortCount++;
     const isRefused = answer.abortReason === AbortReason.OVERLOADED;
-    if (isRefused) this.#resendPacer.recordRefusal();
+    const waitingCount = this.#delayedRequests.size;
+    if (isRefused) this.#resendPacer.recordRefusal(waitingCount, this.#requests.size, now);
     // A request that may have taken effect is always resent, because only that settles it.
-    const needsBudget =
-      isRefused && request.abortCount === request.sendCount && this.#requests.size > MAX_EXEMPT_REQUEST_COUNT;
+    const needsBudget = isRefused && request.abortCount === request.sendCount && !request.isPinRenewal;
     if (answer.cause === api.Cause.CAUSE_SNAPSHOT_EXPIRED && request.readMode === Mode.PINNED) {
       this.interruptRequest(request, "the pinned snapshot has expired");
-    } else if (needsBudget && !request.isPinRenewal && this.#delayedRequests.size >= this.resendBudget) {
+    } else if (needsBudget && this.#resendPacer.exceedsBudget(waitingCount, this.#requests.size, now)) {
       this.interruptRequest(request, "the cluster is overloaded, and the resend budget is exhausted");
     } else {
       this.#scheduleResend(request, Math.max(answer.retryAfterMs, MIN_RESEND_DELAY_MS), now);

@@ -29,8 +29,9 @@ export interface ClientOptions {
    */
   failoverTimeoutMs?: number;
   /**
-   * How many requests that an overloaded cluster refused may wait for spare capacity. The default is 30,000. A bulk
-   * loader, which always prefers to wait, sets Infinity.
+   * How many requests that an overloaded cluster refused may wait for spare capacity. The default is 30,000. Once a
+   * growing backlog is 2 s old, none waits until the refusals stop. A bulk loader, which always prefers to wait, sets
+   * Infinity.
    */
   resendBudget?: number;
   /** Lets the client fail over to nodes that only the cluster has named. The default is true. */

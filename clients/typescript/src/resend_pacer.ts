@@ -1,26 +1,71 @@
 import type { Request } from "./request";
 
 /** So few requests are no backlog. */
-export const MAX_EXEMPT_REQUEST_COUNT = 256;
+const MAX_EXEMPT_REQUEST_COUNT = 256;
 const MAX_CREDIT = 1024;
-/** Resends pause while more than about 3% of the sends are refused. */
-const REFUSAL_COST = 32;
+/** Resends pause while more than a fifth of the sends are refused. */
+const REFUSAL_COST = 4;
+/**
+ * An overload begins once the backlog has grown in more than MAX_GROWTH_COUNT intervals, which is 2 s, and a request
+ * has waited for LONG_WAIT_MS. It ends after OVERLOAD_HOLD_MS without a refusal.
+ */
+const GROWTH_INTERVAL_MS = 250;
+const MAX_GROWTH_COUNT = 8;
+const LONG_WAIT_MS = 2000;
+const OVERLOAD_HOLD_MS = 500;
+/** With such a budget, the caller prefers to wait in an overload too. */
+const MIN_UNLIMITED_BUDGET = 1_000_000;
 
-/** Returns whether `request` has had no effect, and a resend would probably execute but time out. */
-export function isResendLate({ abortCount, sendCount, startTime, deadline }: Request, now: number): boolean {
-  return abortCount === sendCount && deadline - now < Math.min(1000, (deadline - startTime) / 4);
-}
-
-/** Permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity. */
+/**
+ * Permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity. A backlog that
+ * keeps growing is the surplus of an overload, and ends.
+ */
 export class ResendPacer {
   #credit = MAX_CREDIT;
+  /** Since the backlog began: the most unfinished requests, and the intervals in which that number rose. */
+  #peakCount = 0;
+  #growthCount = 0;
+  #hasLongWait = false;
+  #nextGrowthTime = -Infinity;
+  #holdEnd = -Infinity;
+
+  constructor(private readonly resendBudget: number) {}
+
+  #isOverloaded(now: number): boolean {
+    return this.#growthCount > MAX_GROWTH_COUNT && this.#hasLongWait && now < this.#holdEnd;
+  }
+
+  /** Returns whether `request` has had no effect, and a resend would probably be refused or time out. */
+  checkLateness({ abortCount, sendCount, startTime, deadline }: Request, now: number): boolean {
+    if (abortCount !== sendCount) return false;
+    this.#hasLongWait ||= now - startTime >= LONG_WAIT_MS;
+    return this.#isOverloaded(now) || deadline - now < Math.min(1000, (deadline - startTime) / 4);
+  }
+
+  exceedsBudget(waitingCount: number, unfinishedCount: number, now: number): boolean {
+    return (waitingCount >= this.resendBudget || this.#isOverloaded(now)) && unfinishedCount > MAX_EXEMPT_REQUEST_COUNT;
+  }
 
   recordConfirmation(): void {
     this.#credit = Math.min(this.#credit + 1, MAX_CREDIT);
   }
 
-  recordRefusal(): void {
+  recordRefusal(waitingCount: number, unfinishedCount: number, now: number): void {
     this.#credit = Math.max(this.#credit - REFUSAL_COST, -MAX_CREDIT);
+    const hasBacklog = waitingCount > MAX_EXEMPT_REQUEST_COUNT;
+    if (!this.#isOverloaded(now) && (!hasBacklog || now >= this.#holdEnd)) {
+      this.#peakCount = 0;
+      this.#growthCount = 0;
+      this.#hasLongWait = false;
+    }
+    this.#holdEnd = now + OVERLOAD_HOLD_MS;
+    // A caller that bounds its unfinished requests sets no new peak, however long they wait.
+    const isGrowing = unfinishedCount > this.#peakCount || waitingCount >= this.resendBudget;
+    if (!hasBacklog || !isGrowing || this.resendBudget >= MIN_UNLIMITED_BUDGET) return;
+    this.#peakCount = unfinishedCount;
+    if (now < this.#nextGrowthTime) return;
+    this.#nextGrowthTime = now + GROWTH_INTERVAL_MS;
+    this.#growthCount++;
   }
 
   permitResend(inFlightCount: number): boolean {

@@ -35,17 +35,16 @@ final class Dispatcher {
   private final Set<Request> requests = new LinkedHashSet<>();
   private final Set<Request> queuedRequests = new LinkedHashSet<>();
   private final Set<Request> delayedRequests = new LinkedHashSet<>();
-  private final int resendBudget;
   /** No deadline is earlier. */
   private double nextExpiryTime = NEVER;
   private double lastActiveTime;
   private long lastTag;
   private ByteString highestToken = ByteString.EMPTY;
-  private final ResendPacer resendPacer = new ResendPacer();
+  private final ResendPacer resendPacer;
 
   Dispatcher(EndpointSet endpointSet, int resendBudget) {
     this.endpointSet = endpointSet;
-    this.resendBudget = resendBudget;
+    resendPacer = new ResendPacer(resendBudget);
   }
 
   void submitRequest(Request request) {
@@ -185,7 +184,7 @@ final class Dispatcher {
       return;
     }
     AbortReason reason = request.lastAnswer == null ? null : request.lastAnswer.getAbortReason();
-    if (reason == AbortReason.OVERLOADED && ResendPacer.isResendLate(request, now)) {
+    if (reason == AbortReason.OVERLOADED && resendPacer.checkLateness(request, now)) {
       interruptRequest(request, "the cluster is overloaded, and a resend could not be confirmed before the timeout");
       return;
     }
@@ -257,14 +256,13 @@ final class Dispatcher {
       request.abortCount++;
     boolean isRefused = answer.getAbortReason() == AbortReason.OVERLOADED;
     if (isRefused)
-      resendPacer.recordRefusal();
+      resendPacer.recordRefusal(delayedRequests.size(), requests.size(), now);
     // A request that may have taken effect is always resent, because only that settles it.
-    boolean needsBudget =
-        isRefused && request.abortCount == request.sendCount && requests.size() > ResendPacer.MAX_EXEMPT_REQUEST_COUNT;
+    boolean needsBudget = isRefused && request.abortCount == request.sendCount && !request.isPinRenewal();
     boolean isPinned = request.message.getReadOptions().getMode() == ReadOptions.Mode.PINNED;
     if (isPinned && answer.getCause() == Cause.CAUSE_SNAPSHOT_EXPIRED) {
       interruptRequest(request, "the pinned snapshot has expired");
-    } else if (needsBudget && !request.isPinRenewal() && delayedRequests.size() >= resendBudget) {
+    } else if (needsBudget && resendPacer.exceedsBudget(delayedRequests.size(), requests.size(), now)) {
       interruptRequest(request, "the cluster is overloaded, and the resend budget is exhausted");
     } else {
       long retryAfterMs = Integer.toUnsignedLong(answer.getRetryAfterMs());

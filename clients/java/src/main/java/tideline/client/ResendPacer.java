@@ -1,28 +1,74 @@
 package tideline.client;
 
-/** Permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity. */
+/**
+ * Permits one resend of a refused request per confirmation, so that a backlog uses only spare capacity. A backlog that
+ * keeps growing is the surplus of an overload, and ends.
+ */
 final class ResendPacer {
   /** So few requests are no backlog. */
-  static final int MAX_EXEMPT_REQUEST_COUNT = 256;
+  private static final int MAX_EXEMPT_REQUEST_COUNT = 256;
 
   private static final int MAX_CREDIT = 1024;
-  /** Resends pause while more than about 3% of the sends are refused. */
-  private static final int REFUSAL_COST = 32;
+  /** Resends pause while more than a fifth of the sends are refused. */
+  private static final int REFUSAL_COST = 4;
+  // An overload begins once the backlog has grown in more than MAX_GROWTH_COUNT intervals, which is 2 s, and a request
+  // has waited for LONG_WAIT_MS. It ends after OVERLOAD_HOLD_MS without a refusal.
+  private static final double GROWTH_INTERVAL_MS = 250;
+  private static final int MAX_GROWTH_COUNT = 8;
+  private static final double LONG_WAIT_MS = 2000;
+  private static final double OVERLOAD_HOLD_MS = 500;
+  /** With such a budget, the caller prefers to wait in an overload too. */
+  private static final int MIN_UNLIMITED_BUDGET = 1_000_000;
 
+  private final int resendBudget;
   private int credit = MAX_CREDIT;
+  // Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+  private int peakCount;
+  private int growthCount;
+  private boolean hasLongWait;
+  private double nextGrowthTime = Double.NEGATIVE_INFINITY;
+  private double holdEnd = Double.NEGATIVE_INFINITY;
 
-  /** Returns whether the request has had no effect, and a resend would probably execute but time out. */
-  static boolean isResendLate(Request request, double now) {
+  ResendPacer(int resendBudget) {
+    this.resendBudget = resendBudget;
+  }
+
+  private boolean isOverloaded(double now) {
+    return growthCount > MAX_GROWTH_COUNT && hasLongWait && now < holdEnd;
+  }
+
+  /** Returns whether the request has had no effect, and a resend would probably be refused or time out. */
+  boolean checkLateness(Request request, double now) {
+    hasLongWait |= now - request.startTime >= LONG_WAIT_MS;
     return request.abortCount == request.sendCount
-        && request.deadline - now < Math.min(1000, (request.deadline - request.startTime) / 4);
+        && (isOverloaded(now) || request.deadline - now < Math.min(1000, (request.deadline - request.startTime) / 4));
+  }
+
+  boolean exceedsBudget(int waitingCount, int unfinishedCount, double now) {
+    return (waitingCount >= resendBudget || isOverloaded(now)) && unfinishedCount > MAX_EXEMPT_REQUEST_COUNT;
   }
 
   void recordConfirmation() {
     credit = Math.min(credit + 1, MAX_CREDIT);
   }
 
-  void recordRefusal() {
+  void recordRefusal(int waitingCount, int unfinishedCount, double now) {
     credit = Math.max(credit - REFUSAL_COST, -MAX_CREDIT);
+    boolean hasBacklog = waitingCount > MAX_EXEMPT_REQUEST_COUNT;
+    if (!isOverloaded(now) && (!hasBacklog || now >= holdEnd)) {
+      peakCount = growthCount = 0;
+      hasLongWait = false;
+    }
+    holdEnd = now + OVERLOAD_HOLD_MS;
+    // A caller that bounds its unfinished requests sets no new peak, however long they wait.
+    boolean isGrowing = unfinishedCount > peakCount || waitingCount >= resendBudget;
+    if (!hasBacklog || !isGrowing || resendBudget >= MIN_UNLIMITED_BUDGET)
+      return;
+    peakCount = unfinishedCount;
+    if (now < nextGrowthTime)
+      return;
+    nextGrowthTime = now + GROWTH_INTERVAL_MS;
+    growthCount++;
   }
 
   boolean permitResend(int inFlightCount) {

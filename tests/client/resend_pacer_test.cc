@@ -1,0 +1,102 @@
+#include "client/resend_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace tideline::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kResendBudget = 150'000;
+
+class ResendPacerTest : public testing::Test {
+ protected:
+  // Records a refusal every millisecond for `duration`, and changes the backlog by `growth` with each.
+  void record_refusals(ResendPacer& pacer, std::chrono::milliseconds duration, int growth) {
+    for (int count = 0; count < duration.count(); ++count) {
+      waiting_count_ += growth;
+      pacer.record_refusal(waiting_count_, waiting_count_ + 1000, now_ += 1ms);
+      pacer.check_lateness(now_ - wait_duration_, now_ + 1h, now_);
+    }
+  }
+
+  ResendPacer pacer_{kResendBudget};
+  Clock::time_point now_ = Clock::time_point() + 1h;
+  size_t waiting_count_ = 300;
+  // That of the oldest request.
+  Clock::duration wait_duration_ = 2s;
+};
+
+TEST_F(ResendPacerTest, ResendsOncePerConfirmationAfterRefusalsEnd) {
+  record_refusals(pacer_, 100s, /*growth=*/0);
+  EXPECT_TRUE(pacer_.permit_resend(255));
+  for (int count = 0; count < 1024; ++count) pacer_.record_confirmation();
+  EXPECT_FALSE(pacer_.permit_resend(256));
+  pacer_.record_confirmation();
+  EXPECT_TRUE(pacer_.permit_resend(256));
+  EXPECT_FALSE(pacer_.permit_resend(256));
+}
+
+TEST_F(ResendPacerTest, ResendsKeepUpWithFourPercentRefusals) {
+  int resend_count = 0;
+  for (int index = 0; index < 100'000; ++index) {
+    index % 25 == 0 ? record_refusals(pacer_, 1ms, /*growth=*/0) : pacer_.record_confirmation();
+    resend_count += pacer_.permit_resend(ResendPacer::kMaxExemptRequestCount) ? 1 : 0;
+  }
+  EXPECT_GT(resend_count, 10 * 4000);
+}
+
+TEST_F(ResendPacerTest, BacklogThatGrowsForTwoSecondsEndsUntilRefusalsStop) {
+  record_refusals(pacer_, 2s, /*growth=*/1);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+  record_refusals(pacer_, 1ms, /*growth=*/1);
+  EXPECT_TRUE(pacer_.is_overloaded(now_));
+
+  waiting_count_ = 0;
+  record_refusals(pacer_, 10s, /*growth=*/0);
+  EXPECT_TRUE(pacer_.exceeds_budget(0, 257, now_ + 499ms));
+  EXPECT_FALSE(pacer_.exceeds_budget(0, 256, now_));
+  EXPECT_FALSE(pacer_.exceeds_budget(0, 257, now_ += 500ms));
+
+  waiting_count_ = 100'000;
+  record_refusals(pacer_, 1s, /*growth=*/1);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+}
+
+TEST_F(ResendPacerTest, GrowingBacklogWaitsUntilRequestIsTwoSecondsOld) {
+  wait_duration_ = 1999ms;
+  record_refusals(pacer_, 60s, /*growth=*/1);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+  EXPECT_TRUE(pacer_.check_lateness(now_ - 2s, now_ + 1h, now_));
+  EXPECT_TRUE(pacer_.check_lateness(now_, now_ + 1h, now_));
+}
+
+TEST_F(ResendPacerTest, BacklogAtBudgetCountsAsGrowing) {
+  waiting_count_ = kResendBudget;
+  record_refusals(pacer_, 3s, /*growth=*/0);
+  EXPECT_TRUE(pacer_.is_overloaded(now_));
+}
+
+TEST_F(ResendPacerTest, BacklogThatIsConstantOrShrinksWaits) {
+  record_refusals(pacer_, 1s, /*growth=*/100);
+  record_refusals(pacer_, 60s, /*growth=*/0);
+  record_refusals(pacer_, 60s, /*growth=*/-1);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+}
+
+TEST_F(ResendPacerTest, SeparateBurstsDoNotAddUp) {
+  for (int growth = 1; growth < 20; ++growth) {
+    waiting_count_ = 0;
+    record_refusals(pacer_, 1s, growth);
+    EXPECT_FALSE(pacer_.is_overloaded(now_));
+  }
+}
+
+TEST_F(ResendPacerTest, BulkLoaderWaitsInAnOverload) {
+  ResendPacer pacer(SIZE_MAX);
+  record_refusals(pacer, 60s, /*growth=*/1);
+  EXPECT_FALSE(pacer.exceeds_budget(waiting_count_, waiting_count_, now_));
+}
+
+}  // namespace
+}  // namespace tideline::client
