@@ -32,6 +32,23 @@ TEST(LargeBlockHeapTest, MergesFreeNeighborsAndReportsExhaustion) {
   EXPECT_EQ(heap.allocate_block(4 * kPageBytes), first);
 }
 
+TEST(LargeBlockHeapTest, ScatteredChunksAreAlignedAndKeepOnlyTheirOwnPagesResident) {
+  constexpr size_t kChunkBytes = 16 << 10;
+  constexpr size_t kChunkCount = 64;
+  LargeBlockHeap heap(kChunkCount * kChunkBytes, 0, kChunkBytes);
+  std::vector<void*> chunks;
+  while (void* chunk = heap.allocate_block(kChunkBytes)) {
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(chunk) % kChunkBytes, 0U);
+    chunks.push_back(std::memset(chunk, 1, kChunkBytes));
+  }
+  ASSERT_EQ(chunks.size(), kChunkCount);
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    if (index % 8 != 0) heap.free_block(chunks[index]);
+  }
+  EXPECT_EQ(get_resident_bytes(heap.get_region()), kChunkCount / 8 * kChunkBytes);
+  EXPECT_EQ(heap.allocate_block(kChunkBytes), chunks[1]);
+}
+
 TEST(LargeBlockHeapTest, KeepsConcurrentBlocksIntactAndReleasesFreeMemoryPastTheLimit) {
   constexpr size_t kMaxCachedBytes = 3 * kPageBytes;
   LargeBlockHeap heap(256 * kPageBytes, kMaxCachedBytes);

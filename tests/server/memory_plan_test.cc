@@ -19,6 +19,12 @@ TEST(MemoryPlanTest, StorageAndAllReplicasFitTheBudget) {
   }
 }
 
+TEST(MemoryPlanTest, SmallBudgetLeavesMemoryForFragmentation) {
+  EXPECT_EQ(MemoryPlan(256 * kMebibyte).get_storage_bytes(), 32 * kMebibyte);
+  EXPECT_EQ(MemoryPlan(512 * kMebibyte).get_storage_bytes(), 144 * kMebibyte);
+  EXPECT_EQ(MemoryPlan(1024 * kMebibyte).get_storage_bytes(), 464 * kMebibyte);
+}
+
 TEST(MemoryPlanTest, BudgetLimitsTheReplicasThatEnlargeTheWriteBuffers) {
   EXPECT_EQ(MemoryPlan(64 * kMebibyte).get_max_replica_count(), 81U);
   EXPECT_EQ(MemoryPlan(256 * kMebibyte).get_max_replica_count(), 133U);

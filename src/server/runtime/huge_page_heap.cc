@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <memory>
 
 #include "base/affinity.h"
 #include "server/runtime/address_space.h"
@@ -15,20 +14,11 @@ namespace {
 
 constexpr size_t kSmallPageBytes = 4096;
 
-// Returns the whole pages of `mapping`, up to `max_bytes`.
-std::span<char> select_huge_pages(std::span<char> mapping, size_t max_bytes) {
-  const size_t size = max_bytes / HugePageHeap::kPageBytes * HugePageHeap::kPageBytes;
-  void* start = mapping.data();
-  size_t mapped_bytes = mapping.size();
-  if (std::align(HugePageHeap::kPageBytes, size, start, mapped_bytes) == nullptr) return {};
-  return {static_cast<char*>(start), size};
-}
-
 }  // namespace
 
 HugePageHeap::HugePageHeap(size_t max_bytes)
     : mapping_(reserve_address_space(max_bytes + kPageBytes, MADV_HUGEPAGE)),
-      region_(select_huge_pages(mapping_, max_bytes)),
+      region_(select_aligned_pages(mapping_, max_bytes, kPageBytes)),
       states_(region_.size() / kMinBlockBytes) {}
 
 HugePageHeap::~HugePageHeap() {

@@ -9,22 +9,25 @@
 namespace tideline {
 
 // A huge page would make released pages resident again.
-LargeBlockHeap::LargeBlockHeap(size_t region_bytes, size_t max_cached_bytes)
-    : region_(reserve_address_space(region_bytes, MADV_NOHUGEPAGE)),
-      max_cached_page_count_(max_cached_bytes / kPageBytes),
-      pages_(region_.size() / kPageBytes),
+LargeBlockHeap::LargeBlockHeap(size_t region_bytes, size_t max_cached_bytes, size_t page_bytes)
+    : page_bytes_(page_bytes),
+      mapping_(reserve_address_space(region_bytes + page_bytes, MADV_NOHUGEPAGE)),
+      region_(select_aligned_pages(mapping_, region_bytes, page_bytes)),
+      max_cached_page_count_(max_cached_bytes / page_bytes_),
+      pages_(region_.size() / page_bytes_),
       block_page_counts_(pages_.size()) {}
 
 LargeBlockHeap::~LargeBlockHeap() {
-  if (!region_.empty()) munmap(region_.data(), region_.size());
+  if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
 }
 
 void* LargeBlockHeap::allocate_block(size_t size) {
-  const size_t page_count = (size + kPageBytes - 1) / kPageBytes;
+  const size_t page_count = (size + page_bytes_ - 1) / page_bytes_;
   const std::lock_guard lock(mutex_);
   // The first fit prefers low addresses, which are released last.
+  while (first_free_page_ < end_page_ && pages_[first_free_page_] == PageState::kUsed) ++first_free_page_;
   const auto first =
-      std::search_n(pages_.begin(), pages_.end(), page_count, PageState::kUsed, std::not_equal_to());
+      std::search_n(pages_.begin() + static_cast<ptrdiff_t>(first_free_page_), pages_.end(), page_count, PageState::kUsed, std::not_equal_to());
   if (first == pages_.end()) return nullptr;
   const std::span pages(first, page_count);
   cached_page_count_ -= std::ranges::count(pages, PageState::kCached);
@@ -32,14 +35,15 @@ void* LargeBlockHeap::allocate_block(size_t size) {
   const size_t first_page = first - pages_.begin();
   block_page_counts_[first_page] = static_cast<uint32_t>(page_count);
   end_page_ = std::max(end_page_, first_page + page_count);
-  return &region_[first_page * kPageBytes];
+  return &region_[first_page * page_bytes_];
 }
 
 void LargeBlockHeap::free_block(void* block) {
-  const size_t first_page = (static_cast<char*>(block) - region_.data()) / kPageBytes;
+  const size_t first_page = (static_cast<char*>(block) - region_.data()) / page_bytes_;
   const std::lock_guard lock(mutex_);
   std::fill_n(&pages_[first_page], block_page_counts_[first_page], PageState::kCached);
   cached_page_count_ += block_page_counts_[first_page];
+  first_free_page_ = std::min(first_free_page_, first_page);
   release_excess_pages();
 }
 
@@ -51,8 +55,9 @@ void LargeBlockHeap::release_excess_pages() {
       pages_[--page] = PageState::kReleased;
       --cached_page_count_;
     }
-    madvise(&region_[page * kPageBytes], (range_end - page) * kPageBytes, MADV_DONTNEED);
+    madvise(&region_[page * page_bytes_], (range_end - page) * page_bytes_, MADV_DONTNEED);
   }
+  while (end_page_ > 0 && pages_[end_page_ - 1] == PageState::kReleased) --end_page_;
 }
 
 }  // namespace tideline

@@ -17,8 +17,9 @@ class LargeBlockHeap {
  public:
   static constexpr size_t kPageBytes = size_t{64} << 10;
 
-  // Reserves `region_bytes` of address space, a multiple of kPageBytes. If that fails, the region is empty.
-  LargeBlockHeap(size_t region_bytes, size_t max_cached_bytes);
+  // Reserves `region_bytes` of address space, a multiple of `page_bytes`. If that fails, the region is empty.
+  // Blocks are aligned to `page_bytes`, a power of two of at least the kernel's page size.
+  LargeBlockHeap(size_t region_bytes, size_t max_cached_bytes, size_t page_bytes = kPageBytes);
   ~LargeBlockHeap();
 
   // Returns null if the region has no free range of `size` bytes.
@@ -33,6 +34,8 @@ class LargeBlockHeap {
   // Returns the cached pages with the highest addresses to the operating system, down to the limit.
   void release_excess_pages();
 
+  const size_t page_bytes_;
+  const std::span<char> mapping_;
   const std::span<char> region_;
   const size_t max_cached_page_count_;
 
@@ -41,7 +44,9 @@ class LargeBlockHeap {
   // Indexed by the first page of each block.
   std::vector<uint32_t> block_page_counts_;
   size_t cached_page_count_ = 0;
-  // No page from this index on has been used.
+  // All pages before this index are in use.
+  size_t first_free_page_ = 0;
+  // All pages from this index on are released.
   size_t end_page_ = 0;
 };
 

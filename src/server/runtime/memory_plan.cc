@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kFixedBytes = uint64_t{48} << 20;
 // Enough for the copies of the largest transactions, on a node that is their gateway, leader and follower.
 constexpr uint64_t kMinReservedBytes = uint64_t{224} << 20;
+// After a burst of small transactions, the allocator's partly used pages hold up to 100 MiB. The reserve of a
+// smaller budget than this cannot absorb that, so its storage gives up an eighth of the difference.
+constexpr uint64_t kMinUnfragmentedBudgetBytes = uint64_t{1} << 30;
 // Enough for a healthy node at full load.
 constexpr uint64_t kAmpleReservedBytes = uint64_t{768} << 20;
 // Each pool can exceed its limit by one transaction, and a thread copies the one that it works on.
@@ -28,7 +31,7 @@ constexpr uint64_t kMinPacketBacklogBytes = kMaxAppendedBytes + 2 * kMaxTransact
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
 // The front end and the gateway use a quarter of this for each send, beside its request and results.
-constexpr uint64_t kInFlightBytesPerSend = 2048;
+constexpr uint64_t kInFlightBytesPerSend = 4000;
 // An open stream and its connection use a fraction of this.
 constexpr uint64_t kBudgetBytesPerStream = uint64_t{256} << 10;
 constexpr uint64_t kMinStreamLimit = 4096;
@@ -52,13 +55,19 @@ MemoryPlan::MemoryPlan(uint64_t budget_bytes)
       in_flight_bytes_(std::max(subtract_saturating(reserved_bytes_, kFixedBytes), kMinInFlightBytes)),
       pooled_bytes_(std::max(subtract_saturating(in_flight_bytes_, kHeadroomBytes), kMinInFlightBytes)) {}
 
+uint64_t MemoryPlan::get_storage_bytes() const {
+  const uint64_t fragmented_bytes = subtract_saturating(kMinUnfragmentedBudgetBytes, budget_bytes_) / 8;
+  return std::max<uint64_t>(subtract_saturating(budget_bytes_ - reserved_bytes_, fragmented_bytes),
+                            MemoryBudget::kMinTotalBytes);
+}
+
 uint64_t MemoryPlan::get_grpc_bytes() const {
   return std::clamp(budget_bytes_ / 8, kMinGrpcBytes, kMaxGrpcBytes);
 }
 
 size_t MemoryPlan::get_max_replica_count() const {
   const uint64_t extra_bytes = kMinExtraWriteBufferBytes + budget_bytes_ / 10;
-  return (MemoryBudget(get_storage_bytes()).write_buffers + extra_bytes) /
+  return (MemoryBudget(budget_bytes_ - reserved_bytes_).write_buffers + extra_bytes) /
          MemoryBudget::kMinWriteBufferBytesPerReplica;
 }
 

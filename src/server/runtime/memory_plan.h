@@ -14,7 +14,7 @@ class MemoryPlan {
   // `budget_bytes` exceeds MemoryBudget::kMinTotalBytes.
   explicit MemoryPlan(uint64_t budget_bytes);
 
-  uint64_t get_storage_bytes() const { return budget_bytes_ - reserved_bytes_; }
+  uint64_t get_storage_bytes() const;
   // Returns the resource quota, which covers the requests that gRPC is receiving.
   uint64_t get_grpc_bytes() const;
   // Returns the free memory that the heap of large blocks may keep.
@@ -29,7 +29,7 @@ class MemoryPlan {
 
  private:
   const uint64_t budget_bytes_;
-  // Everything except storage.
+  // For the program and the work in flight.
   const uint64_t reserved_bytes_;
   // The part of reserved_bytes_ that an idle node does not use.
   const uint64_t in_flight_bytes_;

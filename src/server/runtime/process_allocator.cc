@@ -4,6 +4,7 @@
 
 #include <mimalloc.h>
 
+#include "base/object_memory.h"
 #include "base/prefetch.h"
 #include "server/runtime/huge_page_heap.h"
 #include "server/runtime/large_block_heap.h"
@@ -21,6 +22,10 @@ constexpr size_t kRegionBytes = size_t{2} << 30;
 // Never destroyed, because blocks are freed until the process ends.
 LargeBlockHeap* large_block_heap = nullptr;
 std::span<char> large_block_region;
+// For the chunks of ChunkArena. mimalloc would double their size to align them, and a few chunks that outlive
+// a burst would keep all its pages resident.
+LargeBlockHeap* chunk_heap = nullptr;
+std::span<char> chunk_region;
 HugePageHeap* huge_page_heap = nullptr;
 std::span<char> huge_page_region;
 // Null unless the thread has called prefer_huge_pages.
@@ -58,6 +63,8 @@ void* allocate_aligned_memory(size_t size, std::align_val_t alignment) {
   const auto alignment_bytes = static_cast<size_t>(alignment);
   void* block =
       alignment_bytes <= std::min(size, HugePageHeap::kPageBytes) ? try_allocate_in_huge_page(size) : nullptr;
+  if (block == nullptr && chunk_heap != nullptr && size == ChunkArena::kChunkBytes && alignment_bytes <= size)
+    block = chunk_heap->allocate_block(size);
   return block != nullptr ? block : mi_new_aligned(size, alignment_bytes);
 }
 
@@ -67,6 +74,11 @@ void free_memory(void* block) {
   if (contains_block(large_block_region, block)) [[unlikely]]
     return large_block_heap->free_block(block);
   mi_free(block);
+}
+
+void free_aligned_memory(void* block) {
+  if (contains_block(chunk_region, block)) return chunk_heap->free_block(block);
+  free_memory(block);
 }
 
 // After mimalloc has returned free memory, the next burst pays the page faults again. Keeping it for long
@@ -84,6 +96,8 @@ void configure_process_allocator(uint64_t memory_budget_bytes) {
   const MemoryPlan plan(memory_budget_bytes);
   large_block_heap = new LargeBlockHeap(kRegionBytes, plan.get_free_block_bytes());
   large_block_region = large_block_heap->get_region();
+  chunk_heap = new LargeBlockHeap(kRegionBytes, plan.get_free_block_bytes(), ChunkArena::kChunkBytes);
+  chunk_region = chunk_heap->get_region();
   if (plan.get_huge_page_bytes() == 0) return;
   huge_page_heap = new HugePageHeap(plan.get_huge_page_bytes());
   huge_page_region = huge_page_heap->get_region();
@@ -105,9 +119,9 @@ void operator delete[](void* block, size_t /*size*/) noexcept { tideline::free_m
 void* operator new(size_t size, std::align_val_t alignment) {
   return tideline::allocate_aligned_memory(size, alignment);
 }
-void operator delete(void* block, std::align_val_t /*alignment*/) noexcept { tideline::free_memory(block); }
+void operator delete(void* block, std::align_val_t /*alignment*/) noexcept { tideline::free_aligned_memory(block); }
 void operator delete(void* block, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
-  tideline::free_memory(block);
+  tideline::free_aligned_memory(block);
 }
 
 #else

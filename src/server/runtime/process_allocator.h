@@ -1,5 +1,5 @@
-// Replaces operator new: large blocks come from a LargeBlockHeap, the medium blocks of some threads from a
-// HugePageHeap, and the others from mimalloc.
+// Replaces operator new: large blocks and the chunks of arenas come from a LargeBlockHeap each, the medium
+// blocks of some threads from a HugePageHeap, and the others from mimalloc.
 #pragma once
 
 #include <cstdint>
