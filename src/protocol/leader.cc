@@ -315,7 +315,8 @@ void Leader::continue_handover() {
 EpochIndex Leader::get_replicated_index() const {
   EpochIndex index = replica_.log.get_last_index();
   for (const FollowerLink& link : links_) {
-    if (!link.is_learner()) index = std::min(index, link.get_match_index());
+    if (!link.is_learner() && replica_.context.cluster_view.is_connected(link.get_node()))
+      index = std::min(index, link.get_match_index());
   }
   return index;
 }

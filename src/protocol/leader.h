@@ -88,7 +88,7 @@ class Leader : private OpenRecordVisitor {
   // False if no follower would take over, as when the whole cluster stops.
   bool has_successor() const { return std::ranges::any_of(links_, &FollowerLink::accepts_leadership); }
   Term get_term() const { return builder_.get_term(); }
-  // Returns the index up to which all followers but the learner have the log.
+  // Returns the index up to which all connected followers but the learner have the log.
   EpochIndex get_replicated_index() const;
   void describe_state(ReplicaStatus& status) const;
   const RetentionKeeper& get_retention() const { return retention_; }

@@ -48,6 +48,32 @@ TEST_F(SmallNodeMemory, KeysOfSmallRowsCountAgainstTheLeadersLimit) {
   EXPECT_GE(sends[1]->provisional.value().latency + 5ms, sends[0]->final->latency);
 }
 
+TEST_F(SmallNodeMemory, PiecesFromOtherShardsDoNotStarveTheTransactionsOfAShard) {
+  const Key merchant = make_key(kOregon, "merchant");
+  std::vector<SendHandle> own_sends;
+  run_sends(3000, 1ms, [&](int send_index) {
+    if (send_index >= 1000 && send_index < 2000 && send_index % 100 == 0)
+      own_sends.push_back(submit_transaction(kOregon, {make_add(oregon_wallet_, 1)}));
+    const Key receipt = make_key(kOregon, fmt::format("receipt-{}", send_index));
+    return submit_transaction(kTokyo, {make_add(tokyo_wallet_, 1), make_add(merchant, 1),
+                                       make_put(receipt, std::string(3000, 'r'))});
+  });
+  EXPECT_THAT(await_answers(own_sends), Each("committed"));
+  EXPECT_LT(get_max_latency(own_sends), 200ms);
+}
+
+using EpochCache = Scenario;
+
+TEST_F(EpochCache, LeaderCachesNoEpochsForADisconnectedFollower) {
+  get_node(kTokyo).crash_process();
+  run_for(5s);
+  const Operations put{make_put(make_key(kOregon, "document"), std::string(1000, 'd'))};
+  await_answers(run_sends(200, 5ms, [&](int) { return submit_transaction(kOregon, put); }));
+  run_for(2s);
+  EXPECT_LT(get_status(kOregon, kOregon).epoch_bytes, 2000U);
+  heal_and_settle();
+}
+
 class SmallNodeMemoryWithColdCache : public SmallNodeMemory {
   void configure_cluster(ClusterSpec& spec) override {
     SmallNodeMemory::configure_cluster(spec);

@@ -75,9 +75,19 @@ Cause Admission::admit_record(const Piece& piece, const Evaluation& evaluation) 
   return is_reserved ? Cause::kNone : reserve_bytes(record_bytes, &piece.send, 2 * piece.get_memory_bytes());
 }
 
+size_t Admission::estimate_origin_bytes(size_t backlog_bytes) const {
+  if (recent_piece_bytes_ == 0) return backlog_bytes;
+  return backlog_bytes * recent_transaction_bytes_ / (recent_transaction_bytes_ + recent_piece_bytes_);
+}
+
 Cause Admission::reserve_bytes(size_t byte_count, const SendAddress* begun_send, size_t own_bytes) {
   const size_t backlog_bytes = get_pooled_bytes();
   if (backlog_bytes + byte_count <= guaranteed_bytes_) return Cause::kNone;
+  // The pool refuses no small piece. If those counted against the guarantee, a shard that receives many, such
+  // as a merchant's, could start no transaction for as long as the pool is full.
+  if (begun_send == nullptr && byte_count <= kSmallOutputBytes &&
+      estimate_origin_bytes(backlog_bytes) + byte_count <= guaranteed_bytes_)
+    return Cause::kNone;
   if (begun_send != nullptr ? pool_.is_full(kPieceMarginBytes + own_bytes) && !is_large_send(*begun_send)
                             : !(pool_.has_capacity(shard_) && pool_.allows_item(byte_count)))
     return Cause::kWriteMemory;

@@ -66,12 +66,15 @@ class Admission {
     if (lag_monitor_.is_disk_saturated()) return Cause::kLogSyncDelay;
     if (store_.is_backlogged()) return Cause::kStoreBacklog;
     if (get_backlog_bytes() > max_backlog_bytes_) return Cause::kShardBacklog;
-    return reserve_bytes(byte_count, nullptr);
+    const Cause cause = reserve_bytes(byte_count, nullptr);
+    if (cause == Cause::kNone) record_admission(recent_transaction_bytes_, byte_count);
+    return cause;
   }
   // Admits a piece of a transaction that its origin has admitted. A refusal would waste the other pieces'
   // work, so the limits are higher. `own_bytes` is the part of the backlog that belongs to its attempt.
   Cause admit_piece(const SendAddress& send, size_t byte_count, size_t own_bytes = 0) {
     if (get_backlog_bytes() > 2 * max_backlog_bytes_ + own_bytes) return Cause::kShardBacklog;
+    record_admission(recent_piece_bytes_, byte_count);
     return byte_count <= kSmallOutputBytes ? Cause::kNone : reserve_bytes(byte_count, &send);
   }
 
@@ -130,6 +133,17 @@ class Admission {
   // The objects of a small row take many times its encoded size.
   size_t get_pooled_bytes() const { return get_backlog_bytes() + executor_.get_object_bytes(); }
 
+  // Adds to one of the two recent sums, which decay together.
+  void record_admission(size_t& recent_bytes, size_t byte_count) {
+    recent_bytes += byte_count;
+    if (recent_transaction_bytes_ + recent_piece_bytes_ > guaranteed_bytes_ / 4) {
+      recent_transaction_bytes_ /= 2;
+      recent_piece_bytes_ /= 2;
+    }
+  }
+  // Estimates the part of `backlog_bytes` that belongs to the transactions whose origin is this shard.
+  size_t estimate_origin_bytes(size_t backlog_bytes) const;
+
   static bool is_small(const Evaluation& evaluation) {
     return std::max(evaluation.effects.bytes.size(), evaluation.verdict.results.size()) <= kSmallOutputBytes;
   }
@@ -156,6 +170,8 @@ class Admission {
   MemoryPool& pool_;
   MemoryCharge charge_;
   size_t undecided_bytes_ = 0;
+  size_t recent_transaction_bytes_ = 0;
+  size_t recent_piece_bytes_ = 0;
 };
 
 }  // namespace tideline
