@@ -47,11 +47,22 @@ class TopologyChangeTest : public testing::TestWithParam<int> {
       }
     }
     if (state.changes.empty()) return;
+    // Like remove-node, whose last two changes wait until the node has no vote.
+    if (&state == &operators_[0] && state.changes.size() <= 2 && !state.update && has_vote(kRemovedNode))
+      return;
     if (!state.update)
       state.update.emplace("cluster", cluster_.get_spec().get_first_topology(), state.changes.front(),
                            ++update_count_);
     state.send = cluster_.submit_transaction(environment_.random.draw_index(kSiteCount),
                                              state.update->make_transaction());
+  }
+
+  bool has_vote(NodeId node) const {
+    for (ShardId shard = 0; shard < kSiteCount; ++shard) {
+      const auto* latest = cluster_.get_monitor().find_latest_membership(shard);
+      if (latest != nullptr && std::ranges::count(latest->second.list_voter_nodes(), node) > 0) return true;
+    }
+    return false;
   }
 
   void record_topology(const Topology& topology) {
