@@ -26,8 +26,8 @@ void* LargeBlockHeap::allocate_block(size_t size) {
   const std::lock_guard lock(mutex_);
   // The first fit prefers low addresses, which are released last.
   while (first_free_page_ < end_page_ && pages_[first_free_page_] == PageState::kUsed) ++first_free_page_;
-  const auto first =
-      std::search_n(pages_.begin() + static_cast<ptrdiff_t>(first_free_page_), pages_.end(), page_count, PageState::kUsed, std::not_equal_to());
+  const auto first = std::search_n(pages_.begin() + static_cast<ptrdiff_t>(first_free_page_), pages_.end(),
+                                   page_count, PageState::kUsed, std::not_equal_to());
   if (first == pages_.end()) return nullptr;
   const std::span pages(first, page_count);
   cached_page_count_ -= std::ranges::count(pages, PageState::kCached);

@@ -119,7 +119,9 @@ void operator delete[](void* block, size_t /*size*/) noexcept { tideline::free_m
 void* operator new(size_t size, std::align_val_t alignment) {
   return tideline::allocate_aligned_memory(size, alignment);
 }
-void operator delete(void* block, std::align_val_t /*alignment*/) noexcept { tideline::free_aligned_memory(block); }
+void operator delete(void* block, std::align_val_t /*alignment*/) noexcept {
+  tideline::free_aligned_memory(block);
+}
 void operator delete(void* block, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
   tideline::free_aligned_memory(block);
 }
