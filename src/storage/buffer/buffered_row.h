@@ -44,10 +44,12 @@ struct RowExtent {
   char* end = nullptr;
 };
 
+constexpr size_t kRowPrefetchDistance = 2048;
+
 void visit_rows(const RowExtent& extent, auto visit) {
-  constexpr size_t kPrefetchDistance = 1024;
   for (const char* position = extent.begin; position != extent.end;) {
-    prefetch_memory(position + kPrefetchDistance);
+    prefetch_memory(position + kRowPrefetchDistance);
+    prefetch_memory(position + kRowPrefetchDistance + kCacheLineBytes);
     const auto& row = *reinterpret_cast<const BufferedRow*>(position);
     position = row.get_end();
     visit(row);

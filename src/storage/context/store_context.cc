@@ -48,7 +48,7 @@ struct StoreContext::SharedState {
   CompactionPacer compaction_pacer;
   CompletedReadLimiter completed_reads;
   std::mutex sort_memory_mutex;
-  SortMemory sort_memory;
+  std::vector<SortMemory> sort_memories;
   ThreadPool read_pool;
   ThreadPool scan_pool;
   ThreadPool long_scan_pool;
@@ -107,14 +107,17 @@ StoreContext::StoreContext(const StoreContext& parent, StopSignal& stop_signal)
 
 SortMemory StoreContext::take_sort_memory() {
   const std::lock_guard lock(shared_->sort_memory_mutex);
-  return std::exchange(shared_->sort_memory, {});
+  if (shared_->sort_memories.empty()) return {};
+  SortMemory memory = std::move(shared_->sort_memories.back());
+  shared_->sort_memories.pop_back();
+  return memory;
 }
 
 void StoreContext::recycle_sort_memory(SortMemory memory) {
-  const size_t size = memory.get_memory_bytes();
+  size_t size = memory.get_memory_bytes();
   const std::lock_guard lock(shared_->sort_memory_mutex);
-  if (size > shared_->sort_memory.get_memory_bytes() && size <= budget.retained_sort_memory)
-    std::swap(shared_->sort_memory, memory);
+  for (const SortMemory& retained : shared_->sort_memories) size += retained.get_memory_bytes();
+  if (size <= budget.retained_sort_memory) shared_->sort_memories.push_back(std::move(memory));
 }
 
 void StoreContext::stop_threads() {

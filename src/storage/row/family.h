@@ -15,7 +15,7 @@ constexpr Family kFamilies[kFamilyCount] = {kItemFamily, kRequestFamily, kStampe
 
 constexpr Tree get_tree(Family family) { return family == kRequestFamily ? kRequestTree : kItemTree; }
 
-inline Family get_family(Tree tree, std::string_view stored_key) {
+[[gnu::flatten]] inline Family get_family(Tree tree, std::string_view stored_key) {
   if (tree == kRequestTree) return kRequestFamily;
   const bool is_stamped = has_stamp_suffix(stored_key) &&
                           get_partition_prefix(stored_key).size() + kStampSuffixBytes <= stored_key.size();

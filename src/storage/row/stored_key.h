@@ -63,6 +63,8 @@ inline std::optional<RowKey> parse_request_key(std::string_view stored_key) {
 
 // Returns the bytes of `stored_key` up to the end of the string at `offset`, or all if there is none.
 inline std::string_view get_key_head(std::string_view stored_key, size_t offset) {
+  if (offset < stored_key.size() && static_cast<uint8_t>(stored_key[offset]) < 0x80) [[likely]]
+    return {stored_key.data(), std::min(offset + 1 + stored_key[offset], stored_key.size())};
   Decoder decoder(stored_key.substr(std::min(offset, stored_key.size())));
   std::string_view name;
   return decoder.read(name) ? stored_key.substr(0, stored_key.size() - decoder.get_remainder().size())

@@ -215,16 +215,19 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
     builders[family].emplace(context_, directory_, get_write_options(family, /*pacer=*/nullptr, horizons),
                              older_version->runs[family]);
   for (const Tree tree : kTrees) {
-    std::unique_ptr<RowCursor> rows = make_sorted_cursor(buffer.get_extents(tree), sort_memory);
+    std::unique_ptr<RowCursor> rows =
+        make_sorted_cursor(buffer.get_extents(tree), sort_memory,
+                           tree == kItemTree ? RowOrder::kByFamilyAndKey : RowOrder::kByKey);
     if (tree == kItemTree ? !horizons->history.empty()
                           : horizons->request_ids.clock != 0 || horizons->results.clock != 0)
       rows = make_filtered_cursor(std::move(rows), tree, *horizons);
     if (is_narrowed) rows = make_owned_cursor(std::move(rows), tree, ownership->partitions);
     while (rows->advance_row()) builders[get_family(tree, rows->get_key())]->add_row(*rows);
   }
+  context_.recycle_sort_memory(std::move(sort_memory));
+  for (std::optional<RunBuilder>& builder : builders) builder->get_writer().write_remainder();
   for (std::optional<RunBuilder>& builder : builders)
     context_.counters.flushed_bytes += builder->finish_run(*ownership).get_size();
-  context_.recycle_sort_memory(std::move(sort_memory));
   before_commit();
   const std::lock_guard lock(commit_mutex_);
   Version version = *get_version();

@@ -14,68 +14,78 @@ PartitionTag compute_head_tag(std::string_view head) {
   return make_partition_tag(hash_bytes(head.substr(std::min(length_size, head.size()))));
 }
 
-bool has_repeated_head(const TableRow& row) {
-  return row.shared_size >= row.head_size && row.shared_size > 0;
-}
-
 // True for the keys of items. Their tags would be the least compressible part of a small row.
 bool has_partition_tags(const PendingPage& page) {
-  return std::ranges::all_of(page.rows, [&](const TableRow& row) {
-    if (has_repeated_head(row)) return true;
-    if (row.head_size < sizeof(PartitionTag)) return false;
-    const std::string_view head = page.bytes.substr(row.offset, row.head_size);
+  const auto has_tag = [](std::string_view head) {
+    if (head.size() < sizeof(PartitionTag)) return false;
     const PartitionTag tag = compute_head_tag(head.substr(sizeof(tag)));
     return std::memcmp(head.data(), &tag, sizeof(tag)) == 0;
-  });
-}
-
-ColumnString make_column_string(const char* data, size_t size, bool is_repeated = false) {
-  return {data, static_cast<uint8_t>(size), /*shape_key=*/static_cast<uint8_t>(size), is_repeated};
+  };
+  bool has_tags = has_tag(page.bytes.substr(page.rows[0].offset, page.rows[0].head_size));
+  if (has_tags) page.visit_heads([&](std::string_view head) { has_tags &= has_tag(head); });
+  return has_tags;
 }
 
 // If `strings` have few values, as the item names of small partitions do, each value gets a shape of its own.
-// A string then stores nothing but its selector.
-void separate_few_values(std::span<ColumnString> strings) {
+// A string then stores nothing but its selector. Values that are not told apart only take more bits.
+void separate_few_values(ColumnStrings& strings) {
   constexpr size_t kMaxValueCount = 8;
-  absl::InlinedVector<std::string_view, kMaxValueCount> values;
-  std::array<uint8_t, kMaxColumnStringCount> value_indexes;
-  for (size_t index = 0; index < strings.size(); ++index) {
-    const std::string_view bytes(strings[index].data, strings[index].size);
-    value_indexes[index] = std::ranges::find_if(values,
-                                                [&](std::string_view value) {
-                                                  return value.size() == bytes.size() &&
-                                                         get_common_prefix_size(value, bytes) == bytes.size();
-                                                }) -
-                           values.begin();
-    if (value_indexes[index] < values.size()) continue;
-    // A shape costs as much as several strings.
-    if (values.size() >= std::min(kMaxValueCount, strings.size() / kMaxValueCount)) return;
-    values.push_back(bytes);
+  // A shape costs as much as several strings.
+  const size_t max_value_count = std::min(kMaxValueCount, strings.count / kMaxValueCount);
+  std::array<uint64_t, kMaxValueCount> fingerprints;
+  size_t value_count = 0;
+  ColumnStrings::ByteArray value_numbers{};
+  for (size_t index = 0; index < strings.count; ++index) {
+    const uint8_t size = strings.sizes[index];
+    const uint64_t fingerprint =
+        (StringEnds(strings.data[index], size).compute_hash() & ~uint64_t{UINT8_MAX}) | size;
+    size_t number = 0;
+    for (size_t other = 0; other < value_count; ++other)
+      number |= (other + 1) & -size_t{fingerprints[other] == fingerprint};
+    if (number == 0) [[unlikely]] {
+      if (value_count == max_value_count) return;
+      fingerprints[value_count] = fingerprint;
+      number = ++value_count;
+    }
+    value_numbers[index] = number;
   }
-  for (size_t index = 0; index < strings.size(); ++index) strings[index].shape_key = value_indexes[index];
+  strings.shape_keys = value_numbers;
 }
 
 }  // namespace
 
 [[gnu::flatten]] size_t encode_column_page(const PendingPage& page, char* output) {
   const size_t tag_size = has_partition_tags(page) ? sizeof(PartitionTag) : 0;
-  std::array<std::array<ColumnString, kMaxColumnStringCount>, kColumnCount> columns;
-  for (size_t index = 0; index < page.rows.size(); ++index) {
-    const TableRow& row = page.rows[index];
-    const char* key = page.bytes.data() + row.offset;
+  std::array<ColumnStrings, kColumnCount> columns;
+  auto& [heads, tails, values] = columns;
+  const std::span<const TableRow> rows = page.rows;
+  const char* const bytes = page.bytes.data();
+  size_t size_bits = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const TableRow row = rows[index];
+    const char* key = bytes + row.offset;
     const size_t head_size = row.head_size - tag_size;
     const size_t tail_size = row.key_size - row.head_size;
-    if ((head_size | tail_size | row.value_size) > kMaxColumnStringBytes) return 0;
-    columns[0][index] = make_column_string(key + tag_size, head_size, has_repeated_head(row));
-    columns[1][index] = make_column_string(key + row.head_size, tail_size);
-    columns[2][index] = make_column_string(key + row.key_size, row.value_size);
+    size_bits |= head_size | tail_size | row.value_size;
+    heads.data[index] = key + tag_size;
+    heads.sizes[index] = head_size;
+    heads.repeat_flags[index] = row.has_repeated_head() ? 1 : 0;
+    tails.data[index] = key + row.head_size;
+    tails.sizes[index] = tail_size;
+    values.data[index] = key + row.key_size;
+    values.sizes[index] = row.value_size;
   }
-  separate_few_values(std::span(columns[1]).first(page.rows.size()));
-  output[0] = static_cast<char>(page.rows.size() - 1);
+  if (size_bits > kMaxColumnStringBytes) return 0;
+  for (ColumnStrings& strings : columns) {
+    strings.count = rows.size();
+    std::copy_n(strings.sizes.begin(), strings.count, strings.shape_keys.begin());
+  }
+  separate_few_values(tails);
+  output[0] = static_cast<char>(rows.size() - 1);
   output[1] = static_cast<char>(tag_size != 0);
   char* end = output + kHeaderBytes;
-  for (const auto& strings : columns) {
-    end = encode_column(std::span(strings).first(page.rows.size()), end);
+  for (const ColumnStrings& strings : columns) {
+    end = encode_column(strings, end);
     if (end == nullptr) return 0;
   }
   return std::fill_n(end, kBitStreamPaddingBytes, 0) - output;

@@ -15,12 +15,54 @@ struct TableRow {
   uint16_t head_size;
   // The size of the prefix that the key shares with the page's previous one.
   uint16_t shared_size;
+
+  bool has_repeated_head() const { return shared_size >= std::max<uint16_t>(head_size, 1); }
 };
 
 struct PendingPage {
   // Followed by kColumnStringPaddingBytes.
   std::string_view bytes;
   std::span<const TableRow> rows;
+
+  std::string_view get_key(const TableRow& row) const { return {bytes.data() + row.offset, row.key_size}; }
+  std::string_view get_value(const TableRow& row) const { return {get_key(row).end(), row.value_size}; }
+
+  // Calls `visit` with each head that does not repeat the previous one.
+  void visit_heads(auto visit) const {
+    // A branch on each row would be unpredictable.
+    std::array<uint8_t, kMaxColumnStringCount> indexes;
+    size_t count = 0;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      indexes[count] = index;
+      count += rows[index].has_repeated_head() ? 0 : 1;
+    }
+    for (const uint8_t index : std::span(indexes).first(count))
+      visit(std::string_view(bytes.data() + rows[index].offset, rows[index].head_size));
+  }
+};
+
+// The size and the first and last eight bytes of a string of a PendingPage, which identify a short string.
+struct StringEnds {
+  static constexpr size_t kMaxIdentifiedBytes = 2 * kWordBytes;
+
+  StringEnds() = default;
+  StringEnds(const char* data, size_t string_size) : size(string_size) {
+    const size_t word_bytes = std::min(size, kWordBytes);
+    // One shift by 64 would be undefined.
+    const uint64_t mask = ~(UINT64_MAX << 4 * word_bytes << 4 * word_bytes);
+    first_word = load_word(data) & mask;
+    last_word = load_word(data + size - word_bytes) & mask;
+  }
+
+  bool operator==(const StringEnds&) const = default;
+  // Its high bits are the better ones.
+  uint64_t compute_hash() const {
+    return (first_word + std::rotl(last_word, 29) + size) * 0x9E3779B97F4A7C15;
+  }
+
+  uint64_t first_word = 0;
+  uint64_t last_word = 0;
+  size_t size = 0;
 };
 
 constexpr size_t kColumnCount = 3;

@@ -11,7 +11,7 @@ ExpirySummary make_expiry_summary(Family family, const Horizons& horizons) {
   return summary;
 }
 
-void ExpirySummary::add_request(std::string_view stored_key, std::string_view value) {
+[[gnu::flatten]] void ExpirySummary::add_request(std::string_view stored_key, std::string_view value) {
   const std::optional<StoredRequest> request = parse_stored_request(stored_key, value);
   const uint64_t clock = request ? get_row_clock(request->row, request->id) : UINT64_MAX;
   request_clocks.add_range({clock, clock});

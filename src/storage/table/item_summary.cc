@@ -3,17 +3,10 @@
 #include <algorithm>
 #include <array>
 
-#include "model/limits.h"
-
 namespace tideline {
 namespace {
 
 using Interval = ItemSummary::Interval;
-
-bool have_same_stamp_prefix(std::string_view left, std::string_view right) {
-  return left.size() == right.size() && left.size() >= kStampSuffixBytes &&
-         get_common_prefix_size(left, right) + kStampSuffixBytes >= left.size();
-}
 
 // Returns the first interval that does not end before `item`.
 auto find_interval(const std::vector<Interval>& intervals, std::string_view item) {
@@ -23,11 +16,13 @@ auto find_interval(const std::vector<Interval>& intervals, std::string_view item
 
 }  // namespace
 
-[[gnu::flatten]] void ItemSummary::add_item(std::string_view item) {
+[[gnu::flatten]] const Interval* ItemSummary::add_item(std::string_view item) {
   const auto interval = find_interval(intervals, item);
   if (interval == intervals.end() || is_key_less(item, interval->first_item)) [[unlikely]] {
     insert_item(interval - intervals.begin(), item);
+    return nullptr;
   }
+  return &*interval;
 }
 
 // The items of one stamped prefix share an interval from the start, which keeps the search of add_item short.

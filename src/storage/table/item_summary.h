@@ -7,9 +7,16 @@
 #include <string>
 #include <vector>
 
+#include "model/limits.h"
 #include "storage/row/stored_key.h"
 
 namespace tideline {
+
+// True if two items differ at most in the bytes of their stamps.
+inline bool have_same_stamp_prefix(std::string_view left, std::string_view right) {
+  return left.size() == right.size() && left.size() >= kStampSuffixBytes &&
+         get_common_prefix_size(left, right) + kStampSuffixBytes >= left.size();
+}
 
 struct ItemSummary {
   static constexpr size_t kMaxIntervalCount = 32;
@@ -26,7 +33,8 @@ struct ItemSummary {
 
   TIDELINE_FIELDS(intervals)
 
-  void add_item(std::string_view item);
+  // Returns the interval of `item`, if it needed no change.
+  const Interval* add_item(std::string_view item);
   // `range` is a range of items. Returns an item that no added item of `range` precedes in its direction, or
   // none if no added item is in `range`.
   std::optional<std::string_view> find_bound(const KeyRange& range) const;

@@ -5,6 +5,8 @@
 namespace tideline {
 namespace {
 
+constexpr uint64_t kOnePerByte = 0x0101'0101'0101'0101;
+
 // The selectors of a column are the indexes of its shapes, and then one for a repeated string, if it has any.
 size_t get_selector_bit_count(size_t shape_count, bool has_repeats) {
   return std::bit_width(shape_count + (has_repeats ? 1 : 0) - 1);
@@ -12,16 +14,11 @@ size_t get_selector_bit_count(size_t shape_count, bool has_repeats) {
 
 // A sparse word is a bitmap of its nonzero bytes, and those bytes.
 char* write_sparse_word(uint64_t word, char* output) {
-  char* bitmap = output++;
-  unsigned nonzero_bytes = 0;
-  for (size_t index = 0; index < kWordBytes; ++index, word >>= 8) {
-    const unsigned is_nonzero = static_cast<uint8_t>(word) != 0 ? 1 : 0;
-    *output = static_cast<char>(word);
-    output += is_nonzero;
-    nonzero_bytes |= is_nonzero << index;
-  }
-  *bitmap = static_cast<char>(nonzero_bytes);
-  return output;
+  const uint64_t high_bits = kOnePerByte << 7;
+  const uint64_t nonzero_flags = ((((word & ~high_bits) + ~high_bits) | word) & high_bits) >> 7;
+  *output = static_cast<char>(extract_bits(nonzero_flags, kOnePerByte));
+  store_word(output + 1, extract_bits(word, nonzero_flags * 0xFF));
+  return output + 1 + (nonzero_flags * kOnePerByte >> 56);
 }
 
 bool read_sparse_word(std::string_view& input, uint64_t& word) {
@@ -54,28 +51,45 @@ struct BitStatistics {
   }
 };
 
+// A set of the strings of a column.
+using StringSet = std::array<uint64_t, kMaxColumnStringCount / 64>;
+
 // No loop over the strings branches on their shapes, which are unpredictable.
 class ColumnEncoder {
  public:
-  explicit ColumnEncoder(std::span<const ColumnString> strings) : strings_(strings) {}
+  explicit ColumnEncoder(const ColumnStrings& strings) : strings_(strings) {}
 
   // Returns false if there are too many shapes.
   bool assign_shapes() {
-    const std::span<const ColumnString> strings = strings_;
-    for (size_t index = 0; index < strings.size(); ++index) {
-      const ColumnString string = strings[index];
-      if (shape_numbers_[string.shape_key] == 0 && !add_shape(string)) [[unlikely]]
-        return false;
-      const size_t group_index = (shape_numbers_[string.shape_key] - 1) | (string.is_repeated * kRepeatIndex);
-      group_indexes_[index] = group_index;
-      groups_[group_index][group_sizes_[group_index]++] = index;
+    StringSet unassigned{};
+    for (size_t index = 0; 64 * index < strings_.count; ++index)
+      unassigned[index] = UINT64_MAX >> (64 - std::min<size_t>(strings_.count - 64 * index, 64));
+    has_repeats_ = std::memchr(strings_.repeat_flags.data(), 1, strings_.count) != nullptr;
+    for (size_t word_index = 0; word_index < unassigned.size(); ++word_index) {
+      while (unassigned[word_index] != 0) {
+        if (shape_count_ == kMaxShapeCount) return false;
+        const size_t first_index = 64 * word_index + std::countr_zero(unassigned[word_index]);
+        shape_sizes_[shape_count_] = strings_.sizes[first_index];
+        StringSet& members = shape_members_[shape_count_] =
+            select_strings(strings_.shape_keys, strings_.shape_keys[first_index], shape_count_);
+        for (size_t index = 0; index < members.size(); ++index) {
+          members[index] &= unassigned[index];
+          unassigned[index] ^= members[index];
+        }
+        ++shape_count_;
+      }
+    }
+    if (!has_repeats_) return true;
+    const StringSet repeats = select_strings(strings_.repeat_flags, 1, shape_count_);
+    for (StringSet& members : std::span(shape_members_).first(shape_count_)) {
+      for (size_t index = 0; index < members.size(); ++index) members[index] &= ~repeats[index];
     }
     return true;
   }
 
   char* write_shapes(char* output) {
     *output++ = static_cast<char>(shape_count_);
-    *output++ = static_cast<char>(has_repeats());
+    *output++ = static_cast<char>(has_repeats_);
     for (size_t index = 0; index < shape_count_; ++index) output = write_shape(index, output);
     return output;
   }
@@ -86,25 +100,17 @@ class ColumnEncoder {
     const size_t field_count = std::ranges::max(field_counts_);
     if (field_count == 0) return writer.get_end();
     // Empty fields give all strings the same count.
-    const auto pad_fields = [&](size_t index) {
+    for (size_t index = 0; index <= shape_count_; ++index)
       std::fill(fields_[index].begin() + field_counts_[index], fields_[index].begin() + field_count, Field{});
-    };
-    for (size_t index = 0; index < shape_count_; ++index) pad_fields(index);
-    pad_fields(kRepeatIndex);
-    const uint8_t* group_index = group_indexes_.data();
-    for (const ColumnString& string : strings_) {
-      const char* data = string.data;
-      for (const Field& field : std::span(fields_[*group_index++].data(), field_count))
-        writer.append_bits(extract_bits(load_word(data + field.offset), field.stored_bits), field.bit_count);
-    }
-    return writer.get_end();
+    if (field_count == 1) return write_fields<1>(writer, 1);
+    if (field_count == 2) return write_fields<2>(writer, 2);
+    if (field_count == 3) return write_fields<3>(writer, 3);
+    return write_fields<std::dynamic_extent>(writer, field_count);
   }
 
  private:
-  // The strings of each shape form a group, except the repeated ones, which form this one.
-  static constexpr size_t kRepeatIndex = kMaxShapeCount;
-  static constexpr size_t kGroupCount = kRepeatIndex + 1;
-  static_assert(std::has_single_bit(kGroupCount));
+  // The last is that of repeated strings, which have no fields.
+  static constexpr size_t kSelectorCount = kMaxShapeCount + 1;
   static constexpr size_t kMaxFieldCount = kMaxColumnStringBytes / (kWordBytes - 1) + 1;
 
   // The stored bits of the word at any offset, as many as a BitWriter takes at once.
@@ -114,33 +120,64 @@ class ColumnEncoder {
     uint32_t offset;
   };
 
-  bool has_repeats() const { return group_sizes_[kRepeatIndex] > 0; }
+  // Gives `selector` to the strings whose element of `bytes` is `value`, and returns them. The result may
+  // have elements after the last string.
+  StringSet select_strings(const ColumnStrings::ByteArray& bytes, uint8_t value, uint8_t selector) {
+    using ByteVector = uint8_t __attribute__((vector_size(kStepBytes)));
+    constexpr uint64_t kByteBits = 0x8040'2010'0804'0201;
+    StringSet strings{};
+    for (size_t begin = 0; begin < strings_.count; begin += kStepBytes) {
+      ByteVector values;
+      ByteVector selectors;
+      std::memcpy(&values, &bytes[begin], sizeof(values));
+      std::memcpy(&selectors, &selectors_[begin], sizeof(selectors));
+      const auto matches = values == value;
+      selectors = matches ? selector : selectors;
+      std::memcpy(&selectors_[begin], &selectors, sizeof(selectors));
+      const WordVector bits = reinterpret_cast<WordVector>(matches) & kByteBits;
+      uint64_t step_bits = 0;
+#pragma GCC unroll 4
+      for (size_t lane = 0; lane < kStepWordCount; ++lane)
+        step_bits |= bits[lane] * kOnePerByte >> 56 << 8 * lane;
+      strings[begin / 64] |= step_bits << begin % 64;
+    }
+    return strings;
+  }
 
   void write_selectors(BitWriter& writer) const {
-    constexpr size_t kBatchSize = 8;
-    const size_t bit_count = get_selector_bit_count(shape_count_, has_repeats());
+    const size_t bit_count = get_selector_bit_count(shape_count_, has_repeats_);
     if (bit_count == 0) return;
-    for (size_t begin = 0; begin < strings_.size(); begin += kBatchSize) {
-      const size_t count = std::min(kBatchSize, strings_.size() - begin);
-      uint64_t bits = 0;
-      for (size_t index = 0; index < count; ++index)
-        bits |= std::min<uint64_t>(group_indexes_[begin + index], shape_count_) << index * bit_count;
-      writer.append_bits(bits, count * bit_count);
+    const uint64_t mask = ((1U << bit_count) - 1) * kOnePerByte;
+    for (size_t begin = 0; begin < strings_.count; begin += kWordBytes) {
+      const size_t count = std::min(kWordBytes, strings_.count - begin);
+      const uint64_t selectors = load_word(reinterpret_cast<const char*>(&selectors_[begin]));
+      writer.append_bits(extract_bits(selectors, mask >> 8 * (kWordBytes - count)), count * bit_count);
     }
   }
 
-  bool add_shape(const ColumnString& string) {
-    if (shape_count_ == kMaxShapeCount) return false;
-    shape_sizes_[shape_count_] = string.size;
-    shape_numbers_[string.shape_key] = ++shape_count_;
-    return true;
+  template <size_t FieldCount>
+  char* write_fields(BitWriter writer, size_t field_count) const {
+    const size_t string_count = strings_.count;
+    const char* const* const strings = strings_.data.data();
+    for (size_t index = 0; index < string_count; ++index) {
+      const char* data = strings[index];
+#pragma GCC unroll 3
+      for (const Field& field :
+           std::span<const Field, FieldCount>(fields_[selectors_[index]].data(), field_count))
+        writer.append_bits(extract_bits(load_word(data + field.offset), field.stored_bits), field.bit_count);
+    }
+    return writer.get_end();
   }
 
   // Registers accumulate the statistics several times faster than memory.
   void collect_statistics(size_t shape_index, size_t offset, BitStatistics& result) const {
     BitStatistics statistics;
-    for (const uint8_t index : std::span(groups_[shape_index].data(), group_sizes_[shape_index]))
-      statistics.add_bytes(strings_[index].data + offset);
+    const char* const* strings = strings_.data.data();
+    for (uint64_t members : shape_members_[shape_index]) {
+      for (; members != 0; members &= members - 1)
+        statistics.add_bytes(strings[std::countr_zero(members)] + offset);
+      strings += 64;
+    }
     result = statistics;
   }
 
@@ -179,24 +216,23 @@ class ColumnEncoder {
     }
   }
 
-  const std::span<const ColumnString> strings_;
+  const ColumnStrings& strings_;
   size_t shape_count_ = 0;
-  // For each shape key, the index of its shape plus 1, or 0.
-  std::array<uint8_t, UINT8_MAX + 1> shape_numbers_{};
+  bool has_repeats_ = false;
   std::array<uint8_t, kMaxShapeCount> shape_sizes_;
+  // Without the repeated strings.
+  std::array<StringSet, kMaxShapeCount> shape_members_;
   // For each string.
-  std::array<uint8_t, kMaxColumnStringCount> group_indexes_;
-  // For each group: the indexes of its strings, and the fields of each of them.
-  std::array<uint32_t, kGroupCount> group_sizes_{};
-  std::array<std::array<uint8_t, kMaxColumnStringCount>, kGroupCount> groups_;
-  std::array<uint32_t, kGroupCount> field_counts_{};
-  std::array<std::array<Field, kMaxFieldCount>, kGroupCount> fields_;
+  ColumnStrings::ByteArray selectors_{};
+  // For each selector.
+  std::array<uint32_t, kSelectorCount> field_counts_{};
+  std::array<std::array<Field, kMaxFieldCount>, kSelectorCount> fields_;
 };
 
 }  // namespace
 
-char* encode_column(std::span<const ColumnString> strings, char* output) {
-  return run_with_wide_instructions([=] {
+char* encode_column(const ColumnStrings& strings, char* output) {
+  return run_with_wide_instructions([&] {
     ColumnEncoder encoder(strings);
     return encoder.assign_shapes() ? encoder.write_stream(encoder.write_shapes(output)) : nullptr;
   });

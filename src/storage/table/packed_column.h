@@ -37,13 +37,17 @@ struct WordLayout {
 // encode_column reads up to this many bytes after a string.
 constexpr size_t kColumnStringPaddingBytes = 32;
 
-struct ColumnString {
-  const char* data;
-  uint8_t size;
+// The strings of a column that is being written. Each array has an element for each string.
+struct ColumnStrings {
+  using ByteArray = std::array<uint8_t, kMaxColumnStringCount>;
+
+  size_t count = 0;
+  std::array<const char*, kMaxColumnStringCount> data;
+  ByteArray sizes;
   // Strings with equal keys share a shape, and must have one size.
-  uint8_t shape_key;
-  // It equals the previous string, which exists.
-  bool is_repeated;
+  ByteArray shape_keys{};
+  // 1 if it equals the previous string, which exists, and otherwise 0.
+  ByteArray repeat_flags{};
 };
 
 // Bounds the bytes that encode_column touches, for strings of `byte_count` bytes in total.
@@ -54,7 +58,7 @@ constexpr size_t get_max_column_size(size_t byte_count) {
 
 // Takes 1 to kMaxColumnStringCount strings. Returns the end of the encoding, or null if they have more than
 // kMaxShapeCount shape keys.
-char* encode_column(std::span<const ColumnString> strings, char* output);
+char* encode_column(const ColumnStrings& strings, char* output);
 
 class ColumnDecoder {
  public:

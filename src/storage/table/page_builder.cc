@@ -27,7 +27,7 @@ std::string_view PageBuilder::finish_page() {
     target_plain_size_ =
         std::min(kTargetPageBytes * plain_size_ / block.size(), kMaxTargetFactor * kTargetPageBytes);
   }
-  rows_.clear();
+  row_count_ = 0;
   size_ = 0;
   plain_size_ = 0;
   return block;
@@ -42,10 +42,10 @@ void PageBuilder::choose_codecs() {
 }
 
 std::string_view PageBuilder::encode_rows(BlockCodec codec) {
-  const size_t max_size = size_ + 2 * kMaxVarintBytes * rows_.size();
+  const size_t max_size = size_ + 2 * kMaxVarintBytes * row_count_;
   if (max_size > content_.size()) content_.resize(max_size);
   char* end = content_.data();
-  for (const TableRow& row : rows_) {
+  for (const TableRow& row : get_page().rows) {
     const std::string_view key(bytes_.data() + row.offset, row.key_size);
     end = copy_bytes(write_encoded(end, row.shared_size, key.substr(row.shared_size)),
                      {key.end(), row.value_size});
@@ -54,8 +54,8 @@ std::string_view PageBuilder::encode_rows(BlockCodec codec) {
 }
 
 std::string_view PageBuilder::encode_columns() {
-  if (size_ > rows_.size() * kColumnCount * kMaxColumnStringBytes) return {};
-  const PendingPage page{{bytes_.data(), size_}, rows_};
+  if (size_ > row_count_ * kColumnCount * kMaxColumnStringBytes) return {};
+  const PendingPage page = get_page();
   if (get_max_column_page_size(page) > content_.size()) content_.resize(get_max_column_page_size(page));
   const size_t size = encode_column_page(page, content_.data());
   if (size == 0 || !is_smaller_by(kMinColumnSavedPercent, size, plain_size_)) return {};

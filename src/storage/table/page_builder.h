@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <array>
 
 #include "storage/table/column_page.h"
 #include "storage/table/table_format.h"
@@ -17,10 +17,13 @@ class PageBuilder {
   size_t get_plain_size() const { return plain_size_; }
   // A page ends between partitions if possible, so that a scan of a small partition reads one page.
   bool is_full(bool is_within_partition) const {
-    return is_within_partition
-               ? plain_size_ >= 2 * target_plain_size_ || rows_.size() == kMaxColumnStringCount
-               : plain_size_ >= target_plain_size_ || rows_.size() >= kTargetRowCount;
+    if (plain_size_ < target_plain_size_ && row_count_ < kTargetRowCount) [[likely]]
+      return false;
+    return !is_within_partition || plain_size_ >= 2 * target_plain_size_ ||
+           row_count_ == kMaxColumnStringCount;
   }
+  // The result is valid until the next row is added.
+  PendingPage get_page() const { return {{bytes_.data(), size_}, {rows_.data(), row_count_}}; }
 
   // The page is not full. `head_size` is that of TableRow, and follows from the head's own bytes.
   // `common_size` is the size of the prefix that `key` shares with the last key.
@@ -28,9 +31,9 @@ class PageBuilder {
                                 size_t common_size) {
     const size_t end = size_ + key.size() + value.size();
     if (end + kColumnStringPaddingBytes > bytes_.size()) bytes_.resize(end + kGrowthBytes);
-    copy_bytes(copy_bytes(bytes_.data() + size_, key), value);
-    const size_t shared_size = rows_.empty() ? 0 : common_size;
-    TableRow& row = rows_.emplace_back();
+    char* const output = bytes_.data() + size_;
+    const size_t shared_size = row_count_ == 0 ? 0 : common_size;
+    TableRow& row = rows_[row_count_++];
     row.offset = size_;
     row.value_size = value.size();
     row.key_size = key.size();
@@ -39,6 +42,11 @@ class PageBuilder {
     plain_size_ += 2 + key.size() - shared_size + value.size();
     last_key_offset_ = std::exchange(size_, end);
     last_key_size_ = key.size();
+    if (key.end() == value.begin()) {
+      std::memcpy(output, key.data(), key.size() + value.size());
+    } else {
+      copy_bytes(copy_bytes(output, key), value);
+    }
   }
 
   // The page has a row. Returns its block, which is valid until the next call.
@@ -58,7 +66,8 @@ class PageBuilder {
   // The keys and values of the open page are its first size_ bytes.
   std::string bytes_;
   size_t size_ = 0;
-  std::vector<TableRow> rows_;
+  std::array<TableRow, kMaxColumnStringCount> rows_;
+  size_t row_count_ = 0;
   size_t plain_size_ = 0;
   size_t last_key_offset_ = 0;
   size_t last_key_size_ = 0;

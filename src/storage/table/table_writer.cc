@@ -13,6 +13,7 @@
 #include "storage/io/processor_yield.h"
 #include "storage/table/bloom_filter.h"
 #include "storage/table/page_builder.h"
+#include "storage/table/table_summarizer.h"
 
 namespace tideline {
 namespace {
@@ -63,14 +64,14 @@ class TableOutput {
     append_bytes({reinterpret_cast<const char*>(&footer), sizeof(footer)});
   }
 
-  // Syncs the file, and sets its size and checksum in `info`.
+  // Sets the file's size and checksum in `info`.
   void finish_file(TableInfo& info) {
     write_buffer();
     file_.truncate_to(written_size_);
-    file_.sync_data();
     info.size = written_size_;
     info.checksum = checksum_;
   }
+  void sync_file() { file_.sync_data(); }
 
  private:
   void append_bytes(std::string_view bytes) {
@@ -168,55 +169,52 @@ class RunWriter::TableWriter {
 
   uint64_t get_file_id() const { return info_.file_id; }
   uint64_t get_size() const { return output_.get_size(); }
-  // Also bounds the memory of the filter's hashes.
-  bool is_full() const {
-    return get_size() >= kMaxTableFileBytes || row_bytes_ >= get_max_row_bytes(context_.budget) ||
-           hashes_.size() >= get_max_hash_count(context_.budget);
-  }
 
-  void add_row(std::string_view key, std::string_view value) {
+  // Returns false instead if the table is full.
+  bool try_add_row(std::string_view key, std::string_view value) {
     const size_t common_size = get_common_prefix_size(page_.get_last_key(), key);
-    const bool is_new_partition = hashes_.empty() || common_size < partition_prefix_size_;
-    if (page_.is_full(/*is_within_partition=*/!is_new_partition && family_ != kRequestFamily)) {
-      write_page();
-      separator_ = key.substr(0, common_size + 1);
+    const size_t head_size = get_key_head(key, family_ == kRequestFamily ? 0 : sizeof(PartitionTag)).size();
+    if (page_.is_full(/*is_within_partition=*/family_ != kRequestFamily && common_size >= head_size))
+        [[unlikely]] {
+      if (!start_next_page(key.substr(0, common_size + 1))) return false;
     }
-    if (hashes_.empty()) info_.first_key = key;
-    if (family_ != kRequestFamily && is_new_partition) {
-      const std::string_view prefix = get_partition_prefix(key);
-      partition_prefix_size_ = prefix.size();
-      hashes_.push_back(hash_bytes(prefix));
-    }
-    if (family_ == kStampedFamily) {
-      const uint64_t clock = load_stamp_clock(key);
-      info_.stamp_clocks.add_range({clock, clock});
-      info_.expiry.add_stamped_item(key.substr(partition_prefix_size_));
-    } else {
-      hashes_.push_back(hash_bytes(key));
-    }
-    if (family_ == kRequestFamily) {
-      info_.expiry.add_request(key, value);
-      return page_.add_row(key, value, get_key_head(key, 0).size(), common_size);
-    }
-    item_summary_.add_item(key.substr(partition_prefix_size_));
-    page_.add_row(key, value, partition_prefix_size_, common_size);
+    page_.add_row(key, value, head_size, common_size);
+    return true;
   }
 
-  TableInfo finish_table() {
-    write_page();
+  // No row may follow.
+  void write_remainder() {
+    if (info_.size != 0) return;
+    if (!page_.get_page().rows.empty()) write_page();
     const BloomFilter filter(hashes_, kFilterBitsPerHash[family_]);
-    index_.write_metadata(filter, item_summary_, output_);
+    index_.write_metadata(filter, summarizer_.get_item_summary(), output_);
     output_.finish_file(info_);
     info_.filter_size = filter.get_bytes().size();
     info_.last_key = page_.get_last_key();
     info_.table_id = info_.file_id;
+  }
+
+  TableInfo finish_table() {
+    write_remainder();
+    output_.sync_file();
     return info_;
   }
 
  private:
+  [[gnu::noinline]] bool start_next_page(std::string_view separator) {
+    write_page();
+    separator_ = separator;
+    // Also bounds the memory of the filter's hashes.
+    return get_size() < kMaxTableFileBytes && row_bytes_ < get_max_row_bytes(context_.budget) &&
+           hashes_.size() < get_max_hash_count(context_.budget);
+  }
+
   void write_page() {
     context_.stop_signal.throw_if_stopped();
     yield_processor_periodically();
+    const PendingPage page = page_.get_page();
+    if (row_bytes_ == 0) info_.first_key = page.get_key(page.rows.front());
+    summarizer_.add_page(page);
     row_bytes_ += page_.get_plain_size();
     index_.add_page(separator_, output_.append_block(page_.finish_page()));
   }
@@ -227,12 +225,11 @@ class RunWriter::TableWriter {
   TableOutput output_;
   PageBuilder page_;
   IndexBuilder index_;
-  ItemSummary item_summary_;
   // That of the open page.
   std::string separator_;
-  size_t partition_prefix_size_ = 0;
   size_t row_bytes_ = 0;
   std::vector<uint64_t>& hashes_;
+  TableSummarizer summarizer_{family_, info_, hashes_};
 };
 
 RunWriter::RunWriter(StoreContext& context, Path directory, const RunWriteOptions& options)
@@ -240,14 +237,19 @@ RunWriter::RunWriter(StoreContext& context, Path directory, const RunWriteOption
 
 RunWriter::~RunWriter() = default;
 
-void RunWriter::add_row(std::string_view key, std::string_view value) {
-  if (!table_writer_) {
-    // Reused, because the first touch of memory costs more than filling it.
-    thread_local std::array<std::vector<uint64_t>, kFamilyCount> hashes;
-    table_writer_ = std::make_unique<TableWriter>(context_, directory_, options_, hashes[options_.family]);
-  }
-  table_writer_->add_row(key, value);
-  if (table_writer_->is_full()) finish_table();
+[[gnu::flatten]] void RunWriter::add_row(std::string_view key, std::string_view value) {
+  while (!table_writer_ || !table_writer_->try_add_row(key, value)) [[unlikely]] start_table();
+}
+
+[[gnu::noinline]] void RunWriter::start_table() {
+  finish_open_table();
+  // Reused, because the first touch of memory costs more than filling it.
+  thread_local std::array<std::vector<uint64_t>, kFamilyCount> hashes;
+  table_writer_ = std::make_unique<TableWriter>(context_, directory_, options_, hashes[options_.family]);
+}
+
+void RunWriter::write_remainder() {
+  if (table_writer_) table_writer_->write_remainder();
 }
 
 std::vector<TableInfo> RunWriter::finish_run() {

@@ -29,6 +29,9 @@ class RunWriter {
   void finish_open_table() {
     if (table_writer_) finish_table();
   }
+  // Does all of finish_run but the sync, so that several runs share a commit of the file system's journal. No
+  // row may follow.
+  void write_remainder();
   // Returns the synced tables in key order. It does not sync the directory.
   std::vector<TableInfo> finish_run();
   uint64_t get_written_bytes() const;
@@ -38,6 +41,7 @@ class RunWriter {
  private:
   class TableWriter;
 
+  void start_table();
   void finish_table();
 
   StoreContext& context_;
