@@ -89,7 +89,12 @@ RC_GTEST_PROP(ColumnPageTest, ReadsAndFindsEachRowInAnyOrder, ()) {
   RC_ASSERT(reader.open_page(encoding));
   RC_ASSERT(reader.get_row_count() == rows.size());
   size_t index = 0;
+  DecodedRows batch;
+  const size_t batch_size = *rc::gen::inRange<size_t>(1, DecodedRows::kMaxCount + 1);
   for (const auto& [key, value] : rows) {
+    if (index % batch_size == 0) reader.read_rows(index, std::min(batch_size, rows.size() - index), batch);
+    RC_ASSERT(batch.rows[index % batch_size].key == key);
+    RC_ASSERT(batch.rows[index % batch_size].value == value);
     RC_ASSERT(reader.read_key(index) == key);
     RC_ASSERT(reader.read_value(index) == value);
     RC_ASSERT(reader.find_lower_bound(key) == index);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <string>
 #include <string_view>
@@ -41,22 +43,31 @@ class MergeCursor final : public RowCursor {
   bool advance_row() override;
 
  private:
-  struct HeapEntry {
-    // load_key_prefix of the cursor's key, complemented in reverse order.
-    uint64_t prefix = 0;
+  // An offset-value code. It orders keys that do not precede one base key, by the first chunk in which each
+  // differs from that key, and by the bytes of that chunk. So most comparisons read no key.
+  using KeyCode = uint64_t;
+  struct Contestant {
+    KeyCode code = 0;
     size_t cursor_index = 0;
   };
 
-  bool is_before(const HeapEntry& left, const HeapEntry& right) const;
-  bool advance_entry(HeapEntry& entry);
-  void advance_heap_entry(size_t index);
-  void sift_down(size_t index);
+  KeyCode compute_code(std::string_view key, size_t common_size) const;
+  // The two codes have one base. Swaps them if `loser` comes first. The loser's code is then relative to the
+  // winner.
+  void play_match(Contestant& winner, Contestant& loser) const;
+  void break_tie(Contestant& winner, Contestant& loser) const;
+  // Starts the cursors below `node_index`, and returns the first of them.
+  Contestant build_subtree(size_t node_index);
+  void advance_winner();
 
   CursorList cursors_;
   const bool is_reverse_;
-  bool is_started_ = false;
-  // A binary heap. Its first entry is the current row.
-  std::vector<HeapEntry> heap_;
+  // A tree of losers, whose root is at index 1, and whose leaves are the cursors. It is empty at first.
+  std::vector<Contestant> losers_;
+  // Its code is relative to the previous winner.
+  Contestant winner_;
+  // A copy of the winner's key, which its cursor overwrites.
+  absl::InlinedVector<char, 96> previous_key_;
 };
 
 }  // namespace tideline

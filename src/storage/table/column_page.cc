@@ -116,6 +116,37 @@ size_t ColumnPageReader::find_lower_bound(std::string_view key) {
   return begin;
 }
 
+void ColumnPageReader::read_rows(size_t first_index, size_t count, DecodedRows& output) const {
+  const size_t tag_size = has_partition_tags_ ? sizeof(PartitionTag) : 0;
+  std::array<std::array<uint8_t, kColumnCount>, DecodedRows::kMaxCount> sizes;
+  // A column is written in whole words, so the next column overwrites the excess, and each row has padding.
+  size_t byte_count = count * (tag_size + kWordBytes);
+  for (size_t column = 0; column < kColumnCount; ++column) {
+    for (size_t index = 0; index < count; ++index)
+      byte_count += sizes[index][column] = columns_[column].get_string_size(first_index + index);
+  }
+  std::array<std::array<char*, DecodedRows::kMaxCount>, kColumnCount> strings;
+  char* key = output.bytes.reserve_tail(byte_count);
+  for (size_t index = 0; index < count; ++index) {
+    char* const head = strings[0][index] = key + tag_size;
+    char* const tail = strings[1][index] = head + sizes[index][0];
+    char* const value = strings[2][index] = tail + sizes[index][1];
+    output.rows[index] = {{key, value}, {value, sizes[index][2]}};
+    key = value + sizes[index][2] + kWordBytes;
+  }
+  for (size_t column = 0; column < kColumnCount; ++column)
+    columns_[column].read_strings(first_index, std::span(strings[column]).first(count));
+  if (!has_partition_tags_) return;
+  PartitionTag tag = 0;
+  uint32_t previous_location = UINT32_MAX;
+  for (size_t index = 0; index < count; ++index) {
+    const uint32_t location = columns_[0].get_location(first_index + index);
+    if (std::exchange(previous_location, location) != location)
+      tag = compute_head_tag({strings[0][index], sizes[index][0]});
+    std::memcpy(strings[0][index] - sizeof(tag), &tag, sizeof(tag));
+  }
+}
+
 std::string_view ColumnPageReader::read_key(size_t index) {
   if (const uint32_t location = columns_[0].get_location(index); location != head_location_) {
     head_location_ = location;

@@ -76,6 +76,20 @@ constexpr size_t get_max_column_page_size(const PendingPage& page) {
 // are too long or have too many sizes.
 size_t encode_column_page(const PendingPage& page, char* output);
 
+// Consecutive rows of a column page.
+struct DecodedRows {
+  static constexpr size_t kMaxCount = 32;
+
+  struct Row {
+    std::string_view key;
+    std::string_view value;
+  };
+
+  // They point into `bytes`.
+  std::array<Row, kMaxCount> rows;
+  ByteBuffer bytes;
+};
+
 class ColumnPageReader {
  public:
   // Returns false if `page` is malformed. Its bytes must outlive the reads.
@@ -89,6 +103,8 @@ class ColumnPageReader {
   std::string_view read_value(size_t index) {
     return {value_.data(), columns_[2].read_string(index, value_.data())};
   }
+  // Decodes `count` rows from `first_index` on, which is cheaper than one by one.
+  void read_rows(size_t first_index, size_t count, DecodedRows& output) const;
 
  private:
   std::array<ColumnDecoder, kColumnCount> columns_;

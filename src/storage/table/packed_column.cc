@@ -238,6 +238,34 @@ char* encode_column(const ColumnStrings& strings, char* output) {
   });
 }
 
+void ColumnDecoder::read_strings(size_t first_index, std::span<char* const> outputs) const {
+  run_with_wide_instructions([=, this] {
+    if (has_selectors_) {
+      for (size_t index = 0; index < outputs.size(); ++index)
+        read_string(first_index + index, outputs[index]);
+      return;
+    }
+    // With one shape, a word's layout stays in registers for all strings.
+    const char* const stream = stream_;
+    const size_t string_bit_count = shapes_[0].stored_bit_count;
+    size_t first_bit_offset = first_index * string_bit_count;
+    size_t byte_offset = 0;
+    for (const WordLayout layout : words_) {
+      if (layout.stored_bits == 0) {
+        for (char* output : outputs) store_word(output + byte_offset, layout.constant_bits);
+      } else {
+        size_t bit_offset = first_bit_offset;
+        for (char* output : outputs) {
+          store_word(output + byte_offset, layout.decode_word(read_bits(stream, bit_offset)));
+          bit_offset += string_bit_count;
+        }
+      }
+      first_bit_offset += layout.stored_bit_count;
+      byte_offset += kWordBytes;
+    }
+  });
+}
+
 bool ColumnDecoder::read_shape(std::string_view& input, Shape& shape) {
   if (input.empty()) return false;
   shape = {static_cast<uint8_t>(input.front()), static_cast<uint16_t>(words_.size()), 0};

@@ -27,6 +27,13 @@ struct WordLayout {
         stored_bits(varying_bits & ~pattern),
         stored_bit_count(std::popcount(stored_bits)) {}
 
+  // `bits` starts with the stored bits of one word.
+  uint64_t decode_word(uint64_t bits) const {
+    const uint64_t word = deposit_bits(bits, stored_bits);
+    // The carry clears each group of copied bits that follows a set bit.
+    return constant_bits | word | (copied_bits & ~(copied_bits + (word << 1 & copied_bits)));
+  }
+
   uint64_t constant_bits;
   // Each equals the next lower bit, as the sign bits of a small integer do.
   uint64_t copied_bits;
@@ -82,18 +89,19 @@ class ColumnDecoder {
     const char* stream = stream_;
     for (const WordLayout& layout :
          std::span(words_.data() + shape.first_word_index, get_word_count(shape.size))) {
-      uint64_t word = 0;
-      if (layout.stored_bits != 0) {
-        word = deposit_bits(read_bits(stream, bit_offset), layout.stored_bits);
-        // The carry clears each group of copied bits that follows a set bit.
-        word |= layout.copied_bits & ~(layout.copied_bits + (word << 1 & layout.copied_bits));
-        bit_offset += layout.stored_bit_count;
-      }
-      store_word(output, layout.constant_bits | word);
+      store_word(output, layout.stored_bits != 0 ? layout.decode_word(read_bits(stream, bit_offset))
+                                                 : layout.constant_bits);
+      bit_offset += layout.stored_bit_count;
       output += kWordBytes;
     }
     return shape.size;
   }
+
+  size_t get_string_size(size_t index) const {
+    return shapes_[get_location(index) % kLocationShapeFactor].size;
+  }
+  // Calls read_string for the strings from `first_index` on, but faster.
+  void read_strings(size_t first_index, std::span<char* const> outputs) const;
 
  private:
   static constexpr uint32_t kLocationShapeFactor = kMaxShapeCount + 1;

@@ -80,7 +80,7 @@ const char* ResidentTable::copy_payload(std::string_view payload, size_t remaini
                      BlockPool::kBlockBytes};
     }
   }
-  std::ranges::copy(payload, free_bytes_.begin());
+  payload.copy(free_bytes_.data(), payload.size());
   return std::exchange(free_bytes_, free_bytes_.subspan(payload.size())).data();
 }
 

@@ -1,5 +1,6 @@
 #include "storage/table/table_cursor.h"
 
+#include "base/prefetch.h"
 #include "storage/table/column_page.h"
 #include "storage/table/row_page.h"
 
@@ -39,8 +40,8 @@ class PageReader {
   ColumnPageReader* get_columns() const { return has_columns_ ? columns_.get() : nullptr; }
 
   // The result is valid until the next call.
-  std::string_view read_column_value(size_t index) {
-    const std::string_view value = columns_->read_value(index);
+  std::string_view read_column_value(size_t index) { return check_value(columns_->read_value(index)); }
+  [[gnu::flatten]] std::string_view check_value(std::string_view value) const {
     if (Value parsed_value; !decode(value, parsed_value)) throw_invalid_page();
     return value;
   }
@@ -62,7 +63,7 @@ class PageReader {
     if (!columns_->open_page(page.bytes)) throw_invalid_page();
   }
 
-  [[noreturn]] void throw_invalid_page() const {
+  [[noreturn, gnu::noinline]] void throw_invalid_page() const {
     throw_corruption(tables_.back()->get_path(), "invalid page in {}");
   }
 
@@ -91,7 +92,9 @@ class TableCursor : public RowCursor {
 
 class ForwardCursor final : public TableCursor {
  public:
-  using TableCursor::TableCursor;
+  ForwardCursor(TableList tables, const KeyRange& range, bool is_sequential)
+      : TableCursor(std::move(tables), range, is_sequential),
+        batch_(is_sequential ? std::make_unique<DecodedRows>() : nullptr) {}
 
   bool advance_row() override {
     do {
@@ -106,8 +109,26 @@ class ForwardCursor final : public TableCursor {
  private:
   bool read_row() {
     if (begin_index_ == end_index_) return pages_.read_row(key_, value_);
+    if (batch_) return read_batched_row();
     key_ = pages_.get_columns()->read_key(begin_index_);
     value_ = pages_.read_column_value(begin_index_++);
+    return true;
+  }
+
+  bool read_batched_row() {
+    if (batch_index_ == DecodedRows::kMaxCount) {
+      pages_.get_columns()->read_rows(begin_index_,
+                                      std::min(end_index_ - begin_index_, DecodedRows::kMaxCount), *batch_);
+      batch_index_ = 0;
+    }
+    const DecodedRows::Row& row = batch_->rows[batch_index_++];
+    ++begin_index_;
+    // The other inputs of a merge evict the batch from the first-level cache.
+    prefetch_memory(row.value.end() + kCacheLineBytes / 2);
+    prefetch_memory(row.value.end() + 3 * kCacheLineBytes / 2);
+    prefetch_memory(&row + 2);
+    key_ = row.key;
+    value_ = pages_.check_value(row.value);
     return true;
   }
 
@@ -116,6 +137,7 @@ class ForwardCursor final : public TableCursor {
     if (ColumnPageReader* columns = pages_.get_columns()) {
       begin_index_ = is_in_range_ ? 0 : columns->find_lower_bound(range_.begin);
       end_index_ = columns->get_row_count();
+      batch_index_ = DecodedRows::kMaxCount;
     }
     return true;
   }
@@ -124,6 +146,9 @@ class ForwardCursor final : public TableCursor {
   // The remaining rows of a column page.
   size_t begin_index_ = 0;
   size_t end_index_ = 0;
+  // Only a sequential cursor decodes rows ahead.
+  const std::unique_ptr<DecodedRows> batch_;
+  size_t batch_index_ = 0;
 };
 
 class ReverseCursor final : public TableCursor {
