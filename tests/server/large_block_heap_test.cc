@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -47,6 +48,36 @@ TEST(LargeBlockHeapTest, ScatteredChunksAreAlignedAndKeepOnlyTheirOwnPagesReside
   }
   EXPECT_EQ(get_resident_bytes(heap.get_region()), kChunkCount / 8 * kChunkBytes);
   EXPECT_EQ(heap.allocate_block(kChunkBytes), chunks[1]);
+}
+
+// Returns the bytes of `region` that have the advice MADV_HUGEPAGE.
+size_t get_huge_page_bytes(std::span<char> region) {
+  std::ifstream smaps("/proc/self/smaps");
+  size_t byte_count = 0;
+  uintptr_t start = 0;
+  uintptr_t end = 0;
+  for (std::string line; std::getline(smaps, line);) {
+    if (const size_t dash = line.find('-'); dash < line.find(' ')) {
+      start = std::stoull(line, nullptr, 16);
+      end = std::stoull(line.substr(dash + 1), nullptr, 16);
+    } else if (line.starts_with("VmFlags:") && line.find(" hg") != std::string::npos &&
+               start - reinterpret_cast<uintptr_t>(region.data()) < region.size()) {
+      byte_count += end - start;
+    }
+  }
+  return byte_count;
+}
+
+TEST(LargeBlockHeapTest, UsesHugePagesOnlyWithinABlock) {
+  if (access("/sys/kernel/mm/transparent_hugepage", F_OK) != 0) GTEST_SKIP() << "no transparent huge pages";
+  constexpr size_t kBlockBytes = 16 << 20;
+  LargeBlockHeap heap(2 * kBlockBytes, 0);
+  void* block = std::memset(heap.allocate_block(kBlockBytes), 1, kBlockBytes);
+  EXPECT_GE(get_huge_page_bytes(heap.get_region()), kBlockBytes - (2 << 20));
+  EXPECT_EQ(get_resident_bytes(heap.get_region()), kBlockBytes);
+  heap.free_block(block);
+  EXPECT_EQ(get_huge_page_bytes(heap.get_region()), 0U);
+  EXPECT_EQ(get_resident_bytes(heap.get_region()), 0U);
 }
 
 TEST(LargeBlockHeapTest, KeepsConcurrentBlocksIntactAndReleasesFreeMemoryPastTheLimit) {

@@ -323,7 +323,10 @@ bool Evaluator::run_append(const PieceOperation& append, Access& access) {
     return observer_.reject_piece(RejectReason::kValueTooLarge, append.index);
   evaluation_->last_append = append.index;
   if (access.appended_bytes == nullptr) access.appended_bytes = &appended_values_.emplace_back();
-  if (value.bytes.data() != access.appended_bytes->data()) access.appended_bytes->assign(value.bytes);
+  if (value.bytes.data() != access.appended_bytes->data()) {
+    access.appended_bytes->reserve(value.bytes.size() + append.value.bytes.size());
+    access.appended_bytes->assign(value.bytes);
+  }
   value = Value::make_bytes(access.appended_bytes->append(append.value.bytes));
   return true;
 }
