@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <utility>
 
@@ -32,6 +33,12 @@ class RingQueue {
   size_t size() const { return size_; }
   T& operator[](size_t index) { return slots_[(first_ + index) & (capacity_ - 1)]; }
   const T& operator[](size_t index) const { return slots_[(first_ + index) & (capacity_ - 1)]; }
+  // For prefetching. `index` may be any number.
+  const void* get_address(size_t index) const {
+    return reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(slots_) +
+                                         ((first_ + index) & (capacity_ - 1)) *
+                                             sizeof(T));  // NOLINT(performance-no-int-to-ptr)
+  }
   T& front() { return (*this)[0]; }
   const T& front() const { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
@@ -44,10 +51,11 @@ class RingQueue {
     std::construct_at(&(*this)[size_++], std::forward<Arguments>(arguments)...);
   }
   void pop_back() { std::destroy_at(&(*this)[--size_]); }
-  void pop_front() {
-    std::destroy_at(&front());
-    ++first_;
-    if (--size_ < capacity_ / 8 && capacity_ > kMinCapacity) set_capacity(capacity_ / 2);
+  void pop_front(size_t count = 1) {
+    for (size_t index = 0; index < count; ++index) std::destroy_at(&(*this)[index]);
+    first_ += count;
+    size_ -= count;
+    if (size_ < capacity_ / 8 && capacity_ > kMinCapacity) set_capacity(capacity_ / 2);
   }
 
  private:

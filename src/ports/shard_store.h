@@ -13,6 +13,7 @@
 #include "model/ids.h"
 #include "model/partition_set.h"
 #include "model/value.h"
+#include "ports/encoded_rows.h"
 #include "ports/row_access.h"
 #include "ports/versioned_reader.h"
 
@@ -84,6 +85,10 @@ class ShardStore {
   // integer, or 0 if it was absent, plus the amount. Only deltas may follow a higher clock of their row, and
   // only that of another delta.
   virtual void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) = 0;
+  // Like write_row for each of the contiguous BufferedRows `rows`, whose keys all belong to `tree`.
+  virtual void write_encoded_rows(Tree tree, std::string_view rows) {
+    decode_buffered_rows(tree, rows, [this](const auto&... row) { write_row(row...); });
+  }
   // Reports the horizons of the epochs so far, which become part of the next checkpoint. The versioned reader
   // and digests omit exactly the data that has expired. The other reads may return it or not.
   virtual void set_horizons(const Horizons& /*horizons*/) {}

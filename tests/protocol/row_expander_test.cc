@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "protocol/records/epoch_builder.h"
+#include "protocol/records/row_encoder.h"
+
 namespace tideline {
 namespace {
 
@@ -61,6 +64,86 @@ Effect draw_effect(std::mt19937_64& random) {
                              .future_time = random() % 2 == 0 ? 0 : random()}};
 }
 
+Verdict draw_verdict(std::mt19937_64& random, int trial) {
+  const Stamp stamp{1 + random() / 2, 3, 7};
+  return trial % 4 == 0 ? Verdict{.outcome = Outcome::kRejected,
+                                  .reject_reason = RejectReason::kBelowMin,
+                                  .stamp = stamp}
+                        : Verdict{.outcome = Outcome::kCommitted,
+                                  .stamp = stamp,
+                                  .results = trial % 2 == 0 ? "results" : ""};
+}
+
+using TreeRows = std::array<std::vector<std::string>, kTreeCount>;
+
+// Returns none if the epoch is malformed.
+std::optional<TreeRows> apply_records(std::string_view records, bool uses_encoder) {
+  const Epoch epoch{.payload =
+                        std::make_shared<const std::string>(encode(EpochHeader()) + std::string(records))};
+  TreeRows rows;
+  const auto write_row = [&](const RowKey& key, const Value& value, const RowVersion& version) {
+    rows[get_tree(key.kind)].push_back(
+        encode(key.kind, key.partition, key.item, value, is_request_row(key.kind) ? 0 : version.clock,
+               version.delta_amount.has_value(), version.delta_amount.value_or(0)));
+  };
+  const auto write_batch = [&](Tree tree, std::string_view bytes) {
+    decode_buffered_rows(tree, bytes, write_row);
+  };
+  DominanceMeter dominance;
+  RowEncoder encoder(write_batch, dominance);
+  LogState state;
+  if (!(uses_encoder ? state.apply_epoch(epoch, encoder, [] {}) : state.apply_epoch(epoch, write_row, [] {})))
+    return std::nullopt;
+  encoder.flush_rows();
+  return rows;
+}
+
+TEST(RowEncoder, WritesTheRowsOfRowExpanderAndRefusesTheSameRecords) {
+  std::mt19937_64 random(2);
+  // It exceeds a batch.
+  const std::string large_value(20'000, 'v');
+  for (int trial = 0; trial < 3000; ++trial) {
+    const Verdict verdict = draw_verdict(random, trial);
+    EffectWriter writer;
+    DeltaResults results;
+    for (size_t count = 1 + random() % (trial % 100 == 1 ? 200 : 6); count > 0; --count) {
+      Effect effect = draw_effect(random);
+      if (random() % 50 == 0) effect.value = Value::make_bytes(large_value);
+      writer.append_effect(effect);
+      if (effect.kind == EffectKind::kAdd && verdict.outcome == Outcome::kCommitted)
+        results.push_back(static_cast<int64_t>(random()) >> random() % 64);
+    }
+    std::string records;
+    const auto append_record = [&](const auto& record) { append_delimited(records, record.kKind, record); };
+    if (trial % 3 == 0) {
+      append_record(ResolvedWritesRecord{verdict, writer.get_list(), results});
+    } else if (trial % 3 == 1) {
+      append_record(WritesRecord{0, {}, verdict, writer.get_list()});
+      append_record(ResolveRecord{1, results});
+    } else {
+      append_record(PrepareRecord{{.start_timestamp = random()}, writer.get_list()});
+      WritesRecord writes{1, {}, verdict};
+      writes.dependencies.add_position({1, 2, random()});
+      append_record(writes);
+      append_record(ResolveRecord{2, results});
+    }
+    ASSERT_TRUE(apply_records(records, false).has_value()) << "trial " << trial;
+    for (int damaged_count = 0; damaged_count < 10; ++damaged_count) {
+      std::string damaged = records;
+      if (damaged_count > 0)
+        damaged[random() % std::min<size_t>(damaged.size(), 200)] =
+            static_cast<char>(random() % 2 == 0 ? random() % 12 : random());
+      const std::optional<TreeRows> expected_rows = apply_records(damaged, false);
+      const std::optional<TreeRows> rows = apply_records(damaged, true);
+      ASSERT_EQ(rows.has_value(), expected_rows.has_value()) << "trial " << trial;
+      // Damage can leave a varint longer than necessary, which only RowExpander shortens in a stored verdict.
+      ASSERT_TRUE(rows == expected_rows ||
+                  (damaged_count > 0 && (*rows)[kItemTree] == (*expected_rows)[kItemTree]))
+          << "trial " << trial;
+    }
+  }
+}
+
 TEST(RowExpander, ReadsEveryKindOfEffectAndRefusesTruncatedOnes) {
   std::mt19937_64 random(1);
   RowExpander expander;
@@ -68,12 +151,7 @@ TEST(RowExpander, ReadsEveryKindOfEffectAndRefusesTruncatedOnes) {
     std::vector<Effect> effects(1 + random() % 6);
     EffectWriter writer;
     for (Effect& effect : effects) writer.append_effect(effect = draw_effect(random));
-    const Stamp stamp{1 + random() / 2, 3, 7};
-    const Verdict verdict =
-        trial % 4 == 0
-            ? Verdict{.outcome = Outcome::kRejected, .reject_reason = RejectReason::kBelowMin, .stamp = stamp}
-            : Verdict{
-                  .outcome = Outcome::kCommitted, .stamp = stamp, .results = trial % 2 == 0 ? "results" : ""};
+    const Verdict verdict = draw_verdict(random, trial);
     EffectList list = writer.get_list();
     std::vector<std::string> rows;
     ASSERT_TRUE(

@@ -38,6 +38,30 @@ TEST_F(WriteBufferTest, AnEmptyBufferTakesNoMemory) {
   EXPECT_EQ(scheduler_.get_memory_bytes(), 0U);
 }
 
+TEST_F(WriteBufferTest, EncodedRowsOfAnySizeAreCopiedAndIndexed) {
+  constexpr size_t kRowCount = 3000;
+  const auto make_value = [](size_t index) {
+    return std::string(index % 500 == 7 ? BlockPool::kBlockBytes + index : index % 90, 'v');
+  };
+  const auto source = make_buffer(scheduler_.add_member([] {}));
+  for (size_t index = 0; index < kRowCount; ++index)
+    source->append_row(make_key(std::to_string(index), "a"), Value::make_bytes(make_value(index)), {index});
+  std::string rows;
+  for (const RowExtent& extent : source->get_extents(kItemTree)) rows.append(extent.begin, extent.end);
+
+  const auto buffer = make_buffer(member_);
+  std::vector<const BufferedRow*> copies;
+  buffer->append_rows(kItemTree, rows,
+                      [&](const BufferedRow& /*row*/, const BufferedRow& copy) { copies.push_back(&copy); });
+  ASSERT_EQ(copies.size(), kRowCount);
+  EXPECT_EQ(buffer->get_row_count(), kRowCount);
+  EXPECT_EQ(buffer->get_max_clock(), kRowCount - 1);
+  for (size_t index = 0; index < kRowCount; ++index) {
+    ASSERT_EQ(find_item(*buffer, std::to_string(index), "a").row, copies[index]);
+    ASSERT_EQ(copies[index]->get_value(), encode(Value::make_bytes(make_value(index))));
+  }
+}
+
 TEST_F(WriteBufferTest, IndexesThatExceedTheBudgetWithoutAWriteRequestEnoughCheckpoints) {
   std::vector<std::pair<CheckpointScheduler::Member*, std::unique_ptr<WriteBuffer>>> stores;
   while (scheduler_.get_memory_bytes() <= kBudgetBytes / 2) {

@@ -52,7 +52,7 @@ struct Effect {
   // If stores_request_row().
   RequestRowHeader request_header;
 
-  // RowExpander also reads this encoding.
+  // RowExpander and RowEncoder also read this encoding.
   void visit_fields(auto& visit) {
     visit(kind, partition, item);
     if (kind == EffectKind::kReadRange) visit(end_item);

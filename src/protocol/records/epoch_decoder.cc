@@ -1,6 +1,7 @@
 #include "protocol/records/epoch_decoder.h"
 
 #include "base/lz4_block.h"
+#include "protocol/records/padded_reader.h"
 
 namespace tideline {
 namespace {
@@ -47,6 +48,7 @@ std::optional<std::string_view> EpochDecoder::decode_body(std::string_view bytes
   }
   unpacked_records.clear();
   if (!unpack_records(*body, unpacked_records)) return std::nullopt;
+  unpacked_records.reserve_tail(kRecordPaddingBytes);
   return unpacked_records.get_view();
 }
 

@@ -14,7 +14,8 @@ namespace tideline {
 class EpochDecoder {
  public:
   // Returns the length-prefixed records of `payload`, which are valid until the thread's next call. Returns
-  // none if it is malformed or does not follow the previous one; the state is then unusable.
+  // none if it is malformed or does not follow the previous one; the state is then unusable. Unless the
+  // records are the end of `payload`, kRecordPaddingBytes of readable memory follow them.
   std::optional<std::string_view> decode_epoch(std::string_view payload);
   // Like decode_epoch, for the bytes after an EpochHeader with these fields.
   std::optional<std::string_view> decode_body(std::string_view bytes, uint32_t expanded_size,

@@ -2,6 +2,8 @@
 
 #include "base/prefetch.h"
 #include "protocol/planted_bug.h"
+#include "protocol/records/row_encoder.h"
+#include "protocol/records/row_expander.h"
 
 namespace tideline {
 namespace {
@@ -9,7 +11,10 @@ namespace {
 constexpr size_t kMaxPrefetchBytes = 8192;
 // An encoded state grows in parts of about this size, which are still cached when they are copied.
 constexpr size_t kStatePartBytes = size_t{60} << 10;
-constexpr RecordId kStatePrefetchDistance = 16;
+// The records whose slots are prefetched together.
+constexpr size_t kRecordBatchSize = 256;
+// The open records that are being loaded while an earlier one is read. A burst of more would stall.
+constexpr size_t kPrefetchDistance = 6;
 
 template <typename Record>
 bool decode_record(std::string_view bytes, Record& record) {
@@ -18,206 +23,271 @@ bool decode_record(std::string_view bytes, Record& record) {
   return decoder.read(kind) && kind == Record::kKind && decoder.read_all(record);
 }
 
+template <typename T>
+size_t count_varints() {
+  return run_encoder(codec_internal::BoundSink(), T()).varint_count;
+}
+
+[[gnu::noinline]] const char* read_any_verdict(std::string_view bytes, Stamp& stamp) {
+  Decoder decoder(bytes);
+  Verdict verdict;
+  if (!decoder.read(verdict)) return nullptr;
+  stamp = verdict.stamp;
+  return decoder.get_remainder().data();
+}
+
+// Reads the encoding of Verdict::visit_fields.
+bool read_verdict(PaddedReader& fields, ConfirmedWrites& writes) {
+  const std::string_view bytes = fields.get_remainder();
+  writes.is_committed = static_cast<Outcome>(fields.read_byte()) == Outcome::kCommitted;
+  if (writes.is_committed) {
+    uint16_t decider = 0;
+    std::string_view results;
+    if (!fields.read_long_varint(writes.stamp.clock) || !fields.read_varint(decider) ||
+        !fields.read_varint(writes.stamp.term) || !fields.read_string(results)) {
+      return false;
+    }
+    writes.stamp.decider = decider;
+  } else {
+    const char* const end = read_any_verdict(bytes, writes.stamp);
+    if (end == nullptr) return false;
+    fields = PaddedReader({end, bytes.end()});
+  }
+  writes.verdict = {bytes.data(), fields.get_cursor()};
+  return true;
+}
+
+bool read_effects(PaddedReader& fields, EffectList& effects) {
+  return fields.read_varint(effects.count) && fields.read_string(effects.bytes);
+}
+
 // Like LogState::decode_writes, but skips the many integers that no row needs.
-[[gnu::flatten]] bool decode_rows(std::string_view writes, std::string_view prepare, Verdict& verdict,
-                                  EffectList& effects) {
-  RecordKind kind{};
-  Decoder decoder(writes);
-  size_t dependency_count = 0;
-  if (!decoder.read(kind) || kind != RecordKind::kWrites || !decoder.skip_values<RecordId>() ||
-      !decoder.read(dependency_count) || !decoder.skip_values<Position>(dependency_count) ||
-      !decoder.read_all(verdict, effects)) {
+bool read_open_writes(std::string_view record, std::string_view prepare, ConfirmedWrites& writes) {
+  PaddedReader fields(record);
+  uint32_t dependency_count = 0;
+  if (static_cast<RecordKind>(fields.read_byte()) != RecordKind::kWrites || !fields.skip_varint() ||
+      !fields.read_varint(dependency_count) ||
+      !fields.skip_varints(dependency_count * count_varints<Position>()) || !read_verdict(fields, writes) ||
+      !read_effects(fields, writes.effects) || !fields.is_at_end()) {
     return false;
   }
   if (prepare.empty()) return true;
-  decoder = Decoder(prepare);
-  return decoder.read(kind) && kind == RecordKind::kPrepare && decoder.skip_values<Attempt>() &&
-         decoder.read_all(effects);
+  fields = PaddedReader(prepare);
+  return static_cast<RecordKind>(fields.read_byte()) == RecordKind::kPrepare &&
+         fields.skip_varints(count_varints<Attempt>()) && read_effects(fields, writes.effects) &&
+         fields.is_at_end();
 }
 
-}  // namespace
-
-bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest,
-                           TransactionObserver* observer) {
-  observer_ = observer;
-  prefetch_bytes(epoch.payload->data(), std::min(epoch.payload->size(), kMaxPrefetchBytes));
-  const std::optional<std::string_view> record_bytes = epoch_decoder_.decode_epoch(*epoch.payload);
-  if (!record_bytes.has_value()) return false;
-  applied_bytes_ += record_bytes->size();
-  Decoder records(*record_bytes);
-  prefetch_resolved_records(records);
-  const RecordId first_id = next_record_id_;
-  while (!records.is_empty()) {
-    std::string_view bytes;
-    RecordKind kind{};
-    if (!records.read(bytes)) return false;
-    Decoder fields(bytes);
-    if (!fields.read(kind)) return false;
-    switch (kind) {
-      case RecordKind::kPrepare:
-        // The epoch's own ClockRecord is its last record.
-        add_open_record(next_record_id_++, bytes, {}, clock_);
-        break;
-      case RecordKind::kCommit:
-        if (!open_commit(bytes)) return false;
-        break;
-      case RecordKind::kWrites:
-        if (!open_writes(bytes, fields)) return false;
-        break;
-      case RecordKind::kResolve:
-        if (ResolveRecord record; !fields.read_all(record) || !resolve_writes(record, write_row))
-          return false;
-        break;
-      case RecordKind::kResolvedWrites:
-        if (ResolvedWritesRecord record;
-            !fields.read_all(record) ||
-            !write_rows(record.effects, record.verdict, record.delta_results, write_row))
-          return false;
-        break;
-      case RecordKind::kClose:
-        if (CloseRecord record; !fields.read_all(record) || !close_record(record.record)) return false;
-        break;
-      case RecordKind::kClock:
-        if (!apply_clock(fields, first_id)) return false;
-        break;
-      case RecordKind::kRetention:
-        retention_ = {};
-        if (!fields.read_all(retention_)) return false;
-        break;
-      case RecordKind::kSplit:
-        if (SplitRecord record; !fields.read_all(record) || !ownership_.apply_record(std::move(record)))
-          return false;
-        break;
-      case RecordKind::kSplitDone:
-        if (!ownership_.apply_record(SplitDoneRecord())) return false;
-        break;
-      case RecordKind::kDigest:
-        start_digest();
-        break;
-    }
-  }
+[[gnu::noinline]] bool report_commit(std::string_view record, TransactionObserver& observer) {
+  CommitRecord commit;
+  if (!decode_record(record, commit)) return false;
+  observer.observe_commit(commit);
   return true;
 }
 
-[[gnu::flatten]] void LogState::add_open_record(RecordId id, std::string_view record, RecordBytes&& prepare,
-                                                uint64_t preceding_clock) {
-  open_record_bytes_ += record.size() + prepare.get_size();
-  open_records_.emplace_record(id, record, std::move(prepare), preceding_clock);
-}
-
-[[gnu::flatten]] bool LogState::close_record(RecordId id) {
-  const OpenRecord* entry = open_records_.find_record(id);
-  if (entry == nullptr) return false;
-  open_record_bytes_ -= entry->get_size();
-  return open_records_.erase_record(id);
-}
-
-bool LogState::apply_clock(Decoder& fields, RecordId first_id) {
-  if (!fields.read_all(clock_)) return false;
-  for (RecordId id = first_id; is_planted(PlantedBug::prepare_clock_after_epoch) && id < next_record_id_;
-       ++id) {
-    if (OpenRecord* record = open_records_.find_record(id)) record->preceding_clock = clock_;
-  }
-  return true;
-}
-
-bool LogState::open_writes(std::string_view bytes, Decoder& fields) {
-  RecordId prepare_id = 0;
-  if (!fields.read(prepare_id)) return false;
-  RecordBytes prepare_bytes;
-  if (prepare_id != 0) {
-    OpenRecord* prepare = open_records_.find_record(prepare_id);
-    if (prepare == nullptr) return false;
-    prepare_bytes = std::move(prepare->record);
-    open_record_bytes_ -= prepare_bytes.get_size();
-    close_record(prepare_id);
-    lowest_committed_prepare_ = std::min(lowest_committed_prepare_, prepare_id);
-  }
-  add_open_record(next_record_id_++, bytes, std::move(prepare_bytes));
-  return true;
-}
-
-bool LogState::open_commit(std::string_view bytes) {
-  add_open_record(next_record_id_++, bytes);
-  if (observer_ == nullptr) return true;
-  CommitRecord record;
-  if (!decode_record(bytes, record)) return false;
-  observer_->observe_commit(record);
-  return true;
-}
-
-bool LogState::decode_writes(const OpenRecord& open_record, WritesRecord& record) {
-  if (!decode_record(open_record.record.get_view(), record)) return false;
-  if (record.prepare == 0) return true;
-  PrepareRecord prepare;
-  if (!decode_record(open_record.prepare.get_view(), prepare)) return false;
-  record.effects = prepare.effects;
-  return true;
-}
-
-bool LogState::resolve_writes(const ResolveRecord& record, RowWriter write_row) {
-  const OpenRecord* entry = open_records_.find_record(record.writes);
+bool expand_rows(const ConfirmedWrites& writes, RowExpander& expander, LogState::RowWriter write_row,
+                 TransactionObserver* observer) {
   Verdict verdict;
-  EffectList effects;
-  return entry != nullptr &&
-         decode_rows(entry->record.get_view(), entry->prepare.get_view(), verdict, effects) &&
-         write_rows(effects, verdict, record.delta_results, write_row) && close_record(record.writes);
-}
-
-[[gnu::flatten]] bool LogState::write_rows(const EffectList& effects, const Verdict& verdict,
-                                           const DeltaResults& delta_results, RowWriter write_row) {
-  if (observer_ != nullptr) observer_->begin_rows(verdict);
+  DeltaResults delta_results;
+  if (!decode(writes.verdict, verdict) || !decode(writes.delta_results, delta_results)) return false;
+  if (observer != nullptr) observer->begin_rows(verdict);
   size_t delta_count = 0;
-  const bool is_valid = row_expander_.visit_rows(effects, verdict, [&](const Row& row) {
-    RowVersion version{verdict.stamp.clock};
+  const bool is_valid = expander.visit_rows(writes.effects, verdict, [&](const Row& row) {
     if (!row.is_delta) {
-      write_row(row.key, row.value, version);
+      write_row(row.key, row.value, {verdict.stamp.clock});
     } else if (delta_count++ < delta_results.size()) {
-      // Deltas resolve out of stamp order, so a snapshot needs their amounts.
-      if (!is_planted(PlantedBug::version_delta_by_result)) version.delta_amount = row.value.integer;
-      write_row(row.key, Value::make_integer(delta_results[delta_count - 1]), version);
+      write_row(row.key, Value::make_integer(delta_results[delta_count - 1]),
+                {verdict.stamp.clock, row.value.integer});
     }
   });
   return is_valid && delta_count == delta_results.size();
 }
 
-void LogState::prefetch_resolved_records(Decoder records) {
-  resolved_ids_.clear();
-  closed_ids_.clear();
-  for (std::string_view bytes; !records.is_empty() && records.read(bytes);) {
-    RecordKind kind{};
-    RecordId id = 0;
-    Decoder fields(bytes);
-    // Each of these kinds starts with the id of the record that it closes.
-    if (!fields.read(kind) ||
-        (kind != RecordKind::kResolve && kind != RecordKind::kWrites && kind != RecordKind::kClose) ||
-        !fields.read(id)) {
-      continue;
+bool decode_writes(const OpenRecordTable::RecordView& open_record, WritesRecord& record) {
+  if (!decode_record(open_record.record, record)) return false;
+  if (record.prepare == 0) return true;
+  PrepareRecord prepare;
+  if (!decode_record(open_record.prepare, prepare)) return false;
+  record.effects = prepare.effects;
+  return true;
+}
+
+uint64_t find_last_clock(std::string_view records, uint64_t clock) {
+  std::string_view bytes;
+  for (Decoder decoder(records); !decoder.is_empty() && decoder.read(bytes);) {
+    if (ClockRecord record; decode_record(bytes, record)) clock = record.clock;
+  }
+  return clock;
+}
+
+constexpr uint32_t get_kind_bit(RecordKind kind) { return uint32_t{1} << (static_cast<uint32_t>(kind) % 32); }
+
+}  // namespace
+
+struct LogState::EpochContext {
+  // Returns false if the writes are malformed.
+  absl::FunctionRef<bool(const ConfirmedWrites&)> write_rows;
+  absl::FunctionRef<void()> start_digest;
+  TransactionObserver* observer = nullptr;
+};
+
+struct LogState::ScannedRecord {
+  bool has_first_field() const {
+    return first_field_end <= end && static_cast<uint8_t>(first_field_end[-1]) < 0x80;
+  }
+  bool has_only_first_field() const { return has_first_field() && first_field_end == end; }
+
+  const char* begin;
+  const char* end;
+  // The varint after the kind. In a WritesRecord, a ResolveRecord and a CloseRecord, it is the closed id.
+  uint64_t first_field;
+  const char* first_field_end;
+  // For a WritesRecord or a ResolveRecord: its entry among the ids that such records of its batch close.
+  const RecordId* read_id;
+};
+
+bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::FunctionRef<void()> start_digest,
+                           TransactionObserver* observer) {
+  RowExpander expander;
+  const auto write_rows = [&](const ConfirmedWrites& writes) {
+    return expand_rows(writes, expander, write_row, observer);
+  };
+  return apply_records(epoch, {write_rows, start_digest, observer});
+}
+
+bool LogState::apply_epoch(const Epoch& epoch, RowEncoder& rows, absl::FunctionRef<void()> start_digest) {
+  const auto write_rows = [&](const ConfirmedWrites& writes) { return rows.add_rows(writes); };
+  return apply_records(epoch, {write_rows, start_digest});
+}
+
+bool LogState::apply_records(const Epoch& epoch, const EpochContext& context) {
+  const std::string_view payload = *epoch.payload;
+  prefetch_bytes(payload.data(), std::min(payload.size(), kMaxPrefetchBytes));
+  const std::optional<std::string_view> record_bytes = epoch_decoder_.decode_epoch(payload);
+  if (!record_bytes.has_value()) return false;
+  applied_bytes_ += record_bytes->size();
+  std::string_view records = *record_bytes;
+  if (is_planted(PlantedBug::prepare_clock_after_epoch)) clock_ = find_last_clock(records, clock_);
+  const char* padded_end = records.end();
+  if (padded_end == payload.end()) padded_end -= std::min(records.size(), kRecordPaddingBytes);
+  ByteBuffer padded_tail;
+  while (!records.empty()) {
+    const size_t previous_size = records.size();
+    if (!apply_record_batch(records, padded_end, context)) return false;
+    if (records.size() < previous_size) continue;
+    if (padded_end == records.end()) return false;
+    char* const copy = padded_tail.reserve_tail(records.size() + kRecordPaddingBytes);
+    padded_end = copy_bytes(copy, records);
+    records = {copy, padded_end};
+  }
+  open_records_.release_chunks();
+  return true;
+}
+
+[[gnu::flatten]] bool LogState::apply_record_batch(std::string_view& records, const char* padded_end,
+                                                   const EpochContext& context) {
+  constexpr uint32_t kReadingKinds = get_kind_bit(RecordKind::kWrites) | get_kind_bit(RecordKind::kResolve);
+  constexpr uint32_t kClosingKinds = kReadingKinds | get_kind_bit(RecordKind::kClose);
+  std::array<ScannedRecord, kRecordBatchSize> batch;
+  std::array<RecordId, kRecordBatchSize + kPrefetchDistance> read_ids;
+  ScannedRecord* batch_end = batch.data();
+  RecordId* read_ids_end = read_ids.data();
+  // The kinds and the sizes of records are unpredictable, so this loop does not branch on them.
+  const char* cursor = records.data();
+  for (; cursor < padded_end && batch_end != batch.end(); ++batch_end) {
+    const char* begin = cursor;
+    const uint64_t size = read_padded_size(begin);
+    if (size - 1 >= static_cast<uint64_t>(std::max<ptrdiff_t>(padded_end - begin, 0))) break;
+    const char* field_end = begin + 1;
+    const uint64_t field = read_padded_varint(field_end);
+    const uint32_t kind = static_cast<uint8_t>(*begin) % 32;
+    open_records_.prefetch_slot(field & -uint64_t{kClosingKinds >> kind & 1});
+    *read_ids_end = field;
+    cursor = begin + size;
+    *batch_end = {begin, cursor, field, field_end, read_ids_end};
+    read_ids_end += kReadingKinds >> kind & 1;
+  }
+  records = {cursor, records.end()};
+  std::fill_n(read_ids_end, kPrefetchDistance, 0);
+  for (size_t index = 0; index < kPrefetchDistance; ++index) open_records_.prefetch_record(read_ids[index]);
+  for (const ScannedRecord* record = batch.data(); record != batch_end; ++record) {
+    if (!apply_record(*record, context)) return false;
+  }
+  return true;
+}
+
+inline bool LogState::apply_record(const ScannedRecord& record, const EpochContext& context) {
+  const std::string_view bytes(record.begin, record.end);
+  const RecordId closed_id = record.first_field;
+  switch (static_cast<RecordKind>(*record.begin)) {
+    case RecordKind::kPrepare:
+      // The epoch's own ClockRecord is its last record.
+      open_records_.add_record(next_record_id_++, bytes, clock_);
+      return true;
+    case RecordKind::kCommit:
+      open_records_.add_record(next_record_id_++, bytes);
+      return context.observer == nullptr || report_commit(bytes, *context.observer);
+    case RecordKind::kWrites:
+      open_records_.prefetch_record(record.read_id[kPrefetchDistance]);
+      if (!record.has_first_field()) return false;
+      if (closed_id == 0) {
+        open_records_.add_record(next_record_id_++, bytes);
+        return true;
+      }
+      lowest_committed_prepare_ = std::min(lowest_committed_prepare_, closed_id);
+      return open_records_.replace_prepare(next_record_id_++, bytes, closed_id);
+    case RecordKind::kResolve: {
+      open_records_.prefetch_record(record.read_id[kPrefetchDistance]);
+      const OpenRecordTable::RecordView entry = open_records_.find_record(closed_id);
+      if (entry.record.empty() || !record.has_first_field()) return false;
+      ConfirmedWrites writes{.delta_results = {record.first_field_end, record.end}};
+      return read_open_writes(entry.record, entry.prepare, writes) && context.write_rows(writes) &&
+             open_records_.erase_record(closed_id);
     }
-    open_records_.prefetch_record(id);
-    if (kind == RecordKind::kResolve) resolved_ids_.push_back(id);
-    if (kind == RecordKind::kClose) closed_ids_.push_back(id);
+    case RecordKind::kResolvedWrites: {
+      PaddedReader fields(bytes.substr(1));
+      ConfirmedWrites writes;
+      if (!read_verdict(fields, writes) || !read_effects(fields, writes.effects)) return false;
+      writes.delta_results = fields.get_remainder();
+      return context.write_rows(writes);
+    }
+    case RecordKind::kClose:
+      return record.has_only_first_field() && open_records_.erase_record(closed_id);
+    case RecordKind::kClock:
+      clock_ = record.first_field;
+      return record.has_only_first_field();
+    default:
+      return apply_rare_record(bytes, context);
   }
-  for (const RecordId id : closed_ids_) {
-    if (const OpenRecord* entry = open_records_.find_record(id)) entry->record.prefetch_owner();
-  }
-  for (const RecordId id : resolved_ids_) {
-    const OpenRecord* entry = open_records_.find_record(id);
-    if (entry == nullptr) continue;
-    entry->prefetch_bytes();
-    entry->record.prefetch_owner();
-    entry->prepare.prefetch_owner();
+}
+
+[[gnu::noinline]] bool LogState::apply_rare_record(std::string_view record, const EpochContext& context) {
+  switch (static_cast<RecordKind>(record.front())) {
+    case RecordKind::kRetention:
+      retention_ = {};
+      return decode_record(record, retention_);
+    case RecordKind::kSplit: {
+      SplitRecord split;
+      return decode_record(record, split) && ownership_.apply_record(std::move(split));
+    }
+    case RecordKind::kSplitDone:
+      return ownership_.apply_record(SplitDoneRecord());
+    case RecordKind::kDigest:
+      context.start_digest();
+      return true;
+    default:
+      return false;
   }
 }
 
 bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
   bool is_valid = true;
-  open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
+  open_records_.visit_records(0, [&](RecordId id, const OpenRecordTable::RecordView& open_record) {
     if (WritesRecord writes; decode_writes(open_record, writes)) {
       visitor.visit_record(id, writes);
-    } else if (PrepareRecord prepare; decode_record(open_record.record.get_view(), prepare)) {
+    } else if (PrepareRecord prepare; decode_record(open_record.record, prepare)) {
       visitor.visit_record(id, prepare);
-    } else if (CommitRecord commit; decode_record(open_record.record.get_view(), commit)) {
+    } else if (CommitRecord commit; decode_record(open_record.record, commit)) {
       visitor.visit_record(id, commit);
     } else {
       is_valid = false;
@@ -228,8 +298,8 @@ bool LogState::visit_open_records(OpenRecordVisitor& visitor) const {
 
 void LogState::visit_pending_writes(RecordId min_id,
                                     absl::FunctionRef<void(const PendingWrites&)> visit) const {
-  const auto visit_record = [&](RecordId id, const OpenRecord& open_record) {
-    if (PrepareRecord prepare; decode_record(open_record.record.get_view(), prepare)) {
+  const auto visit_record = [&](RecordId id, const OpenRecordTable::RecordView& open_record) {
+    if (PrepareRecord prepare; decode_record(open_record.record, prepare)) {
       if (!prepare.attempt.is_read_only) visit({id, open_record.preceding_clock, prepare.effects});
     } else if (WritesRecord writes; decode_writes(open_record, writes)) {
       // A rejection of format version 2 has no stamp.
@@ -237,7 +307,7 @@ void LogState::visit_pending_writes(RecordId min_id,
       visit({id, is_planted(PlantedBug::resolve_open_stamp) ? clock : clock - 1, writes.effects});
     }
   };
-  open_records_.visit_all(visit_record, min_id);
+  open_records_.visit_records(min_id, visit_record);
 }
 
 // A hot shard has 100,000 open records, and its worker does nothing else meanwhile.
@@ -248,25 +318,26 @@ absl::Cord LogState::encode_state() const {
     state.Append(std::string(bytes.get_view()));
     bytes.clear();
   };
+  const auto append_separate_bytes = [&](const RecordBytes& record) {
+    if (!record.is_shared()) return append_encoded(bytes, record.get_view());
+    append_encoded(bytes, record.get_size());
+    move_bytes_to_state();
+    state.Append(record.share_bytes());
+  };
   append_encoded(bytes, next_record_id_, clock_, epoch_decoder_.encode_state());
   if (retention_.horizons != Horizons() || retention_.trusted_clock != 0 ||
       retention_.untimed_write_clock != 0 || !ownership_.is_default())
     append_encoded(bytes, kSectionMarker, retention_);
   if (!ownership_.is_default()) append_encoded(bytes, kSectionMarker, ownership_);
-  open_records_.visit_all([&](RecordId id, const OpenRecord& open_record) {
-    if (const OpenRecord* later = open_records_.find_record(id + kStatePrefetchDistance))
-      later->prefetch_bytes();
-    append_encoded(bytes, id);
-    for (const RecordBytes* record : {&open_record.record, &open_record.prepare}) {
-      if (record->is_shared()) {
-        append_encoded(bytes, record->get_view().size());
-        move_bytes_to_state();
-        state.Append(record->share_bytes());
-      } else {
-        append_encoded(bytes, record->get_view());
-      }
+  open_records_.visit_records(0, [&](RecordId id, const OpenRecordTable::RecordView& open_record) {
+    if (open_record.separate == nullptr) {
+      append_encoded(bytes, id, open_record.record, open_record.prepare, open_record.preceding_clock);
+    } else {
+      append_encoded(bytes, id);
+      append_separate_bytes(open_record.separate->record);
+      append_separate_bytes(open_record.separate->prepare);
+      append_encoded(bytes, open_record.preceding_clock);
     }
-    append_encoded(bytes, open_record.preceding_clock);
     if (bytes.get_size() >= kStatePartBytes) move_bytes_to_state();
   });
   move_bytes_to_state();
@@ -285,7 +356,6 @@ LogState LogState::make_child_state() const {
 bool LogState::decode_state(std::string_view bytes) {
   Decoder decoder(bytes);
   open_records_ = {};
-  open_record_bytes_ = 0;
   std::string_view epoch_decoder_state;
   if (!decoder.read(next_record_id_, clock_, epoch_decoder_state) ||
       !epoch_decoder_.decode_state(epoch_decoder_state)) {
@@ -299,11 +369,12 @@ bool LogState::decode_state(std::string_view bytes) {
   for (RecordId previous_id = 0, id = 0; !decoder.is_empty(); previous_id = id) {
     std::string_view record;
     std::string_view prepare;
-    if (!decoder.read(id, record, prepare) || id <= previous_id || id >= next_record_id_) return false;
+    if (!decoder.read(id, record, prepare) || id <= previous_id || id >= next_record_id_ || record.empty())
+      return false;
     uint64_t preceding_clock = 0;
     if (!decoder.read(preceding_clock)) return false;
     if (is_planted(PlantedBug::checkpoint_drops_prepare_clock)) preceding_clock = clock_;
-    add_open_record(id, record, RecordBytes(prepare), preceding_clock);
+    open_records_.add_separate_record(id, {RecordBytes(record), RecordBytes(prepare), preceding_clock});
   }
   return true;
 }

@@ -12,13 +12,13 @@
 
 #include "ports/log.h"
 #include "protocol/records/epoch_decoder.h"
+#include "protocol/records/open_record_table.h"
 #include "protocol/records/ownership.h"
-#include "protocol/records/record_bytes.h"
-#include "protocol/records/record_window.h"
 #include "protocol/records/records.h"
-#include "protocol/records/row_expander.h"
 
 namespace tideline {
+
+class RowEncoder;
 
 // Receives open records. The bytes of a record are valid only during its call.
 class OpenRecordVisitor {
@@ -59,11 +59,14 @@ class LogState {
   [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowWriter write_row,
                                  absl::FunctionRef<void()> start_digest,
                                  TransactionObserver* observer = nullptr);
+  // The same, for rows that go to a store.
+  [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowEncoder& rows,
+                                 absl::FunctionRef<void()> start_digest);
   // Visits the open records in log order. Returns false if one is malformed.
   [[nodiscard]] bool visit_open_records(OpenRecordVisitor& visitor) const;
   // Visits those from `min_id` on.
   void visit_pending_writes(RecordId min_id, absl::FunctionRef<void(const PendingWrites&)> visit) const;
-  bool is_open(RecordId id) const { return open_records_.find_record(id) != nullptr; }
+  bool is_open(RecordId id) const { return !open_records_.find_record(id).record.empty(); }
   // Returns the lowest id of the prepares that a WritesRecord has closed since the last call, or UINT64_MAX.
   RecordId take_lowest_committed_prepare() { return std::exchange(lowest_committed_prepare_, UINT64_MAX); }
 
@@ -80,56 +83,28 @@ class LogState {
   const Ownership& get_ownership() const { return ownership_; }
   // Returns the size of the records that this object has applied.
   uint64_t get_applied_bytes() const { return applied_bytes_; }
-  size_t get_open_record_count() const { return open_records_.get_size(); }
-  uint64_t get_open_record_bytes() const { return open_record_bytes_; }
+  size_t get_open_record_count() const { return open_records_.get_record_count(); }
+  uint64_t get_open_record_bytes() const { return open_records_.get_record_bytes(); }
 
  private:
-  // Encodings, from the kind on.
-  struct OpenRecord {
-    OpenRecord(std::string_view record, RecordBytes&& prepare, uint64_t preceding_clock)
-        : record(record), prepare(std::move(prepare)), preceding_clock(preceding_clock) {}
+  struct EpochContext;
+  struct ScannedRecord;
 
-    RecordBytes record;
-    // The PrepareRecord that a WritesRecord closed, if any.
-    RecordBytes prepare;
-    // For a PrepareRecord: the clock that was logged before its epoch, which its vote has at least.
-    uint64_t preceding_clock;
-
-    size_t get_size() const { return record.get_size() + prepare.get_size(); }
-    void prefetch_bytes() const {
-      record.prefetch_start();
-      prepare.prefetch_start();
-    }
-  };
-
-  void add_open_record(RecordId id, std::string_view record, RecordBytes&& prepare = {},
-                       uint64_t preceding_clock = 0);
-  // Returns false if the record is not open.
-  bool close_record(RecordId id);
-  bool apply_clock(Decoder& fields, RecordId first_id);
-  bool open_writes(std::string_view bytes, Decoder& fields);
-  bool open_commit(std::string_view bytes);
-  bool write_rows(const EffectList& effects, const Verdict& verdict, const DeltaResults& delta_results,
-                  RowWriter write_row);
-  bool resolve_writes(const ResolveRecord& record, RowWriter write_row);
-  static bool decode_writes(const OpenRecord& open_record, WritesRecord& record);
-  // Starts to load the open records that `records` will resolve.
-  void prefetch_resolved_records(Decoder records);
+  bool apply_records(const Epoch& epoch, const EpochContext& context);
+  // Applies a bounded number of the first `records`, and consumes them. It stops at one that ends after
+  // `padded_end`, up to which kRecordPaddingBytes of readable memory follow each byte.
+  bool apply_record_batch(std::string_view& records, const char* padded_end, const EpochContext& context);
+  bool apply_record(const ScannedRecord& record, const EpochContext& context);
+  bool apply_rare_record(std::string_view record, const EpochContext& context);
 
   EpochDecoder epoch_decoder_;
-  RecordWindow<OpenRecord> open_records_;
-  uint64_t open_record_bytes_ = 0;
-  std::vector<RecordId> resolved_ids_;
-  std::vector<RecordId> closed_ids_;
+  OpenRecordTable open_records_;
   RecordId next_record_id_ = 1;
   RecordId lowest_committed_prepare_ = UINT64_MAX;
   uint64_t clock_ = 0;
   uint64_t applied_bytes_ = 0;
   RetentionRecord retention_;
   Ownership ownership_;
-  RowExpander row_expander_;
-  // Valid only during apply_epoch.
-  TransactionObserver* observer_ = nullptr;
 };
 
 }  // namespace tideline

@@ -32,6 +32,18 @@ inline uint64_t read_padded_varint(const char*& cursor) {
   return value;
 }
 
+// Like read_padded_varint, for a value that mostly takes one or two bytes. A malformed one is UINT64_MAX.
+inline uint64_t read_padded_size(const char*& cursor) {
+  const uint64_t word = load_word(cursor);
+  if ((word & 0x8080) == 0x8080) [[unlikely]] {
+    const uint64_t value = read_padded_varint(cursor);
+    return static_cast<uint8_t>(cursor[-1]) < 0x80 ? value : UINT64_MAX;
+  }
+  const uint64_t has_second_byte = word >> 7 & 1;
+  cursor += 1 + has_second_byte;
+  return (word & 0x7F) | (word >> 1 & 0x3F80 & -has_second_byte);
+}
+
 // Returns spread_varint_groups of a varint. A longer one than 8 bytes ends there.
 inline uint64_t read_varint_groups(const char*& cursor) {
   const uint64_t word = load_word(cursor);

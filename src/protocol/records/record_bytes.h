@@ -5,19 +5,24 @@
 
 #include "base/cords.h"
 #include "base/object_memory.h"
+#include "protocol/records/padded_reader.h"
 
 namespace tideline {
 
-// An open record, copied out of its epoch. Small ones that are read again together stand together. A large
-// one is shared with the copies of this object and with checkpoints.
+// An open record in memory of its own. A large
+// one is shared with the copies of this object and with checkpoints. kRecordPaddingBytes of readable memory
+// follow.
 class RecordBytes {
  public:
   RecordBytes() = default;
   explicit RecordBytes(std::string_view bytes) : size_(bytes.size()) {
     if (is_shared()) {
-      shared_bytes_ = new SharedString(std::make_shared<const std::string>(bytes));
+      auto string = std::make_shared<std::string>();
+      string->reserve(size_ + kRecordPaddingBytes);
+      string->append(bytes).append(kRecordPaddingBytes, '\0');
+      shared_bytes_ = new SharedString(std::move(string));
     } else if (size_ > 0) {
-      arena_bytes_ = Allocator::allocate(size_);
+      arena_bytes_ = Allocator::allocate(size_ + kRecordPaddingBytes);
       std::memcpy(arena_bytes_, bytes.data(), size_);
     }
   }
@@ -34,20 +39,14 @@ class RecordBytes {
   }
   ~RecordBytes() {
     if (size_ == 0) return;
-    is_shared() ? delete shared_bytes_ : Allocator::deallocate(arena_bytes_, size_);
+    is_shared() ? delete shared_bytes_ : Allocator::deallocate(arena_bytes_, size_ + kRecordPaddingBytes);
   }
 
   size_t get_size() const { return size_; }
   std::string_view get_view() const { return {is_shared() ? (*shared_bytes_)->data() : arena_bytes_, size_}; }
   bool is_shared() const { return size_ > kMaxUnsharedBytes; }
-  // Starts to load the bytes of a typical record.
-  void prefetch_start() const { prefetch_bytes(get_view().data(), std::min(size_, 4 * kCacheLineBytes)); }
-  // Starts to load what destroying it will access.
-  void prefetch_owner() const {
-    if (size_ > 0) ChunkArena::prefetch_chunk(arena_bytes_);
-  }
   // Requires is_shared.
-  absl::Cord share_bytes() const { return make_cord_reference(**shared_bytes_, *shared_bytes_); }
+  absl::Cord share_bytes() const { return make_cord_reference(get_view(), *shared_bytes_); }
 
  private:
   using Allocator = ArenaAllocator<char, RecordBytes>;
@@ -59,7 +58,6 @@ class RecordBytes {
     std::swap(arena_bytes_, other.arena_bytes_);
   }
 
-  // Every replica moves and destroys several of these per transaction, so they take two words.
   size_t size_ = 0;
   union {
     char* arena_bytes_ = nullptr;

@@ -12,8 +12,8 @@ struct Row {
   bool is_delta = false;
 };
 
-// Every copy of a shard runs this for every row. So it reads the fields of an Effect straight into a Row, and
-// copies the encoded header of a request row instead of encoding it again.
+// It reads the fields of an Effect straight into a Row, and copies the encoded header of a request row
+// instead of encoding it again.
 class RowExpander {
  public:
   // Calls `visit` with each row that `effects` write under `verdict`. A rejection writes only its request id.

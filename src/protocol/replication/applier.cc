@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "protocol/planted_bug.h"
+#include "protocol/records/row_encoder.h"
 #include "protocol/split/child_checkpoint.h"
 
 namespace tideline {
@@ -72,6 +73,9 @@ void Applier::apply_epochs() {
     store_stall_start_.reset();
   }
   const uint64_t max_applied_bytes = state_.get_applied_bytes() + kMaxBytesPerIteration;
+  const auto write_batch = [this](Tree tree, std::string_view rows) {
+    store_.write_encoded_rows(tree, rows);
+  };
   while (applied_index_ < std::min(durable_index_, log_.get_synced_index()) && !store_.is_backlogged()) {
     if (state_.get_applied_bytes() > max_applied_bytes) {
       context_.clock.request_wakeup(context_.clock.now);
@@ -81,15 +85,10 @@ void Applier::apply_epochs() {
     bool has_digest_record = false;
     const uint64_t previous_clock = state_.get_clock();
     const bool had_pending_split = state_.get_ownership().is_last_split_pending;
-    TIDELINE_CHECK(state_.apply_epoch(
-        epoch,
-        [&](const RowKey& key, const Value& value, const RowVersion& version) {
-          store_.write_row(key, value, version);
-          ++row_count_;
-          dominance_.record_write(key.partition_hash,
-                                  key.partition.size() + key.item.size() + value.bytes.size());
-        },
-        [&] { has_digest_record = true; }));
+    RowEncoder rows(write_batch, dominance_);
+    TIDELINE_CHECK(state_.apply_epoch(epoch, rows, [&] { has_digest_record = true; }));
+    rows.flush_rows();
+    row_count_ += rows.get_row_count();
     if (const Horizons& horizons = state_.get_retention().horizons; horizons.clock > previous_clock)
       store_.set_horizons(horizons);
     if (state_.get_ownership().is_last_split_pending != had_pending_split) apply_ownership();

@@ -16,7 +16,6 @@ constexpr size_t kMaxKeyBatchCountPerSearch = 128;
 // rows.
 constexpr size_t kFirstExtentBytes = 1024;
 constexpr size_t kSmallExtentCount = 5;
-constexpr size_t kMaxVersionBytes = sizeof(RowVersion::clock) + kMaxVarintBytes;
 
 // Faster than write_encoded, but the integer may overwrite kMaxVarintBytes.
 char* write_padded_encoding(char* output, const auto& value) {
@@ -36,46 +35,37 @@ WriteBuffer::~WriteBuffer() {
 [[gnu::flatten]] const BufferedRow& WriteBuffer::append_row(const RowKey& key, const Value& value,
                                                             const RowVersion& version) {
   const Tree tree = get_tree(key.kind);
-  TreeRows& rows = trees_[tree];
-  const size_t max_key_size = kMaxKeyOverheadBytes + key.partition.size() + key.item.size();
-  const size_t max_value_size = 1 + kMaxVarintBytes + value.bytes.size();
-  // The slack is less than the bound of any row, so an extent that one large row has sized gets no other.
-  const size_t max_row_size = sizeof(BufferedRow) + max_key_size + max_value_size + kMaxVersionBytes;
-  if (rows.extents.empty() || max_row_size > static_cast<size_t>(rows.limit - rows.extents.back().end))
-      [[unlikely]] {
-    // A row that exceeds these limits fits no block.
-    TIDELINE_CHECK(max_key_size <= UINT16_MAX && max_value_size <= BufferedRow::kMaxValueSize);
-    add_extent(rows, max_row_size);
-  }
-  RowExtent& extent = rows.extents.back();
-  char* const position = extent.end;
-  // Many buffers are appended to in turn, which the hardware prefetcher does not follow.
-  constexpr size_t kPrefetchDistance = 256;
-  prefetch_memory(position + kPrefetchDistance);
-  prefetch_memory(position + kPrefetchDistance + 64);
-  char* const key_begin = position + sizeof(BufferedRow);
-  char* const key_end = write_stored_key(key, key_begin);
+  const size_t key_size = key.partition.size() + key.item.size();
+  TIDELINE_CHECK(BufferedRow::can_hold(key_size, value.bytes.size()));
+  RowExtent& extent = reserve_extent(
+      trees_[tree], sizeof(BufferedRow) + key_size + value.bytes.size() + BufferedRow::kMaxOverheadBytes);
+  char* const key_end = write_stored_key(key, extent.end + sizeof(BufferedRow));
   char* const value_end = write_padded_encoding(key_end, value);
   char* end = value_end;
-  if (tree == kRequestTree) {
-    max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix({key_begin, key_end}));
-  } else {
+  if (tree == kItemTree) {
     std::memcpy(end, &version.clock, sizeof(version.clock));
     end += sizeof(version.clock);
     if (version.delta_amount) end = write_padded_encoding(end, *version.delta_amount);
-    max_clock_ = std::max(max_clock_, version.clock);
   }
-  auto* row = new (position)
-      BufferedRow{nullptr, static_cast<uint32_t>(value_end - key_end), static_cast<uint32_t>(end - value_end),
-                  static_cast<uint16_t>(key_end - key_begin)};
-  extent.end = end;
-  ++rows.row_count;
-  if (rows.is_indexed) {
-    // Reading the partition back from the new row would wait for its stores.
-    index_row(tree, rows.extents.size() - 1, *row,
-              tree == kItemTree ? hash_keyed(key.partition) : compute_chain_hash(tree, row->get_key()));
+  const BufferedRow& row =
+      BufferedRow::write_header(std::exchange(extent.end, end), key.kind, key_end, value_end, end);
+  register_row(tree, row, row);
+  return row;
+}
+
+RowExtent WriteBuffer::copy_rows(TreeRows& rows, std::string_view bytes) {
+  const auto get_row_end = [&](size_t offset) -> size_t {
+    return reinterpret_cast<const BufferedRow*>(bytes.data() + offset)->get_end() - bytes.data();
+  };
+  RowExtent& extent = reserve_extent(rows, get_row_end(0) + BufferedRow::kMaxOverheadBytes);
+  const size_t max_size = rows.limit - extent.end - BufferedRow::kMaxOverheadBytes;
+  size_t size = bytes.size();
+  if (size > max_size) {
+    for (size = 0; get_row_end(size) <= max_size;) size = get_row_end(size);
   }
-  return *row;
+  std::memcpy(extent.end, bytes.data(), size);
+  extent.end += size;
+  return {extent.end - size, extent.end};
 }
 
 [[gnu::noinline]] void WriteBuffer::add_extent(TreeRows& rows, size_t row_size) {
@@ -133,9 +123,8 @@ bool WriteBuffer::extend_index(Tree tree, size_t& extent_count) {
   if (extent_count > 0) rows.chains.reserve_entries(rows.row_count / 2);
   for (; extent_count > 0 && rows.indexed_extent_count < rows.extents.size(); --extent_count) {
     const size_t index = rows.indexed_extent_count++;
-    visit_rows(rows.extents[index], [&](const BufferedRow& row) {
-      index_row(tree, index, row, compute_chain_hash(tree, row.get_key()));
-    });
+    visit_rows(rows.extents[index],
+               [&](const BufferedRow& row) { index_row(tree, index, row, row.get_key()); });
   }
   update_memory_bytes();
   rows.is_indexed = rows.indexed_extent_count == rows.extents.size();
@@ -153,10 +142,11 @@ inline uint64_t WriteBuffer::TreeRows::get_reference(size_t extent_index, const 
   return (extent_index + 1) * BlockPool::kBlockBytes + offset;
 }
 
-void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& row, uint64_t chain_hash) {
+[[gnu::flatten]] void WriteBuffer::index_row(Tree tree, size_t extent_index, const BufferedRow& row,
+                                             std::string_view stored_key) {
   TreeRows& rows = trees_[tree];
   if (rows.pending_rows.size() == kMaxPendingRowCount) link_pending_rows(rows);
-  rows.pending_rows.push_back({chain_hash, rows.get_reference(extent_index, row)});
+  rows.pending_rows.push_back({compute_chain_hash(tree, stored_key), rows.get_reference(extent_index, row)});
 }
 
 [[gnu::noinline]] void WriteBuffer::link_pending_rows(TreeRows& rows) {

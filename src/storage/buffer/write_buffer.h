@@ -50,6 +50,9 @@ class WriteBuffer {
 
   // Returns the new row.
   const BufferedRow& append_row(const RowKey& key, const Value& value, const RowVersion& version = {});
+  // Appends the contiguous BufferedRows `rows`, and calls `visit` with each and with its copy. Reading
+  // the copy would wait for its cache line.
+  void append_rows(Tree tree, std::string_view rows, const auto& visit);
   const std::vector<RowExtent>& get_extents(Tree tree) const { return trees_[tree].extents; }
   size_t get_row_count() const { return trees_[kItemTree].row_count + trees_[kRequestTree].row_count; }
   // The largest load_key_prefix of a request, or 0.
@@ -113,8 +116,28 @@ class WriteBuffer {
     size_t keyed_offset = 0;
   };
 
+  // Returns the last extent, after adding one unless it has `size` free bytes. Each row reserves
+  // BufferedRow::kMaxOverheadBytes, so an extent that one large row has sized has no room for another.
+  RowExtent& reserve_extent(TreeRows& rows, size_t size) {
+    if (rows.extents.empty() || size > static_cast<size_t>(rows.limit - rows.extents.back().end)) [[unlikely]]
+      add_extent(rows, size);
+    return rows.extents.back();
+  }
   void add_extent(TreeRows& rows, size_t row_size);
-  void index_row(Tree tree, size_t extent_index, const BufferedRow& row, uint64_t chain_hash);
+  // Copies as many of `bytes` as one extent takes, and returns the copy.
+  RowExtent copy_rows(TreeRows& rows, std::string_view bytes);
+  // Counts and indexes `copy`, which is in the last extent and equals `row`.
+  void register_row(Tree tree, const BufferedRow& row, const BufferedRow& copy) {
+    if (tree == kRequestTree) {
+      max_request_prefix_ = std::max(max_request_prefix_, load_key_prefix(row.get_key()));
+    } else {
+      max_clock_ = std::max(max_clock_, row.get_clock());
+    }
+    TreeRows& rows = trees_[tree];
+    ++rows.row_count;
+    if (rows.is_indexed) index_row(tree, rows.extents.size() - 1, copy, row.get_key());
+  }
+  void index_row(Tree tree, size_t extent_index, const BufferedRow& row, std::string_view stored_key);
   void link_pending_rows(TreeRows& rows);
   // Adds a bounded number of rows to `rows.keys`. Returns true if it then covers all rows.
   bool extend_key_index(TreeRows& rows);
@@ -136,5 +159,20 @@ class WriteBuffer {
   uint64_t max_clock_ = 0;
   SortedChainSet sorted_chains_;
 };
+
+[[gnu::always_inline]] inline void WriteBuffer::append_rows(Tree tree, std::string_view rows,
+                                                            const auto& visit) {
+  for (const char* source = rows.data(); source != rows.end();) {
+    const RowExtent extent = copy_rows(trees_[tree], {source, rows.end()});
+    for (const char* position = extent.begin; position != extent.end;) {
+      const auto& row = *reinterpret_cast<const BufferedRow*>(source);
+      const auto& copy = *reinterpret_cast<const BufferedRow*>(position);
+      position += row.get_end() - source;
+      source = row.get_end();
+      register_row(tree, row, copy);
+      visit(row, copy);
+    }
+  }
+}
 
 }  // namespace tideline

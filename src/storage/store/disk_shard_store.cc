@@ -199,13 +199,25 @@ void DiskShardStore::start_scan(ReadId id, const ScanRequest& request) {
   read_executor_.queue_read({id, std::move(scan), view_});
 }
 
+inline void DiskShardStore::record_write(Tree tree, const BufferedRow& row, const BufferedRow& copy) {
+  has_recent_write_ = true;
+  has_buffered_tombstone_ |= row.is_tombstone();
+  if (tree == kRequestTree) {
+    has_shadow_rows_ |= row.get_key().starts_with(kShadowKeyTag);
+  } else {
+    has_buffered_item_ = true;
+    if (cache_) cache_->write_row(row, copy);
+  }
+}
+
 void DiskShardStore::write_row(const RowKey& key, const Value& value, const RowVersion& version) {
   const BufferedRow& row = open_buffer_->append_row(key, value, version);
-  has_recent_write_ = true;
-  has_shadow_rows_ |= key.kind == RowKind::kShadowRequest;
-  has_buffered_tombstone_ |= !value.is_present();
-  has_buffered_item_ |= !is_request_row(key.kind);
-  if (cache_ && !is_request_row(key.kind)) cache_->write_row(key, row);
+  record_write(get_tree(key.kind), row, row);
+}
+
+[[gnu::flatten]] void DiskShardStore::write_encoded_rows(Tree tree, std::string_view rows) {
+  open_buffer_->append_rows(
+      tree, rows, [&](const BufferedRow& row, const BufferedRow& copy) { record_write(tree, row, copy); });
 }
 
 bool DiskShardStore::is_backlogged() const {

@@ -72,6 +72,7 @@ class DiskShardStore final : public ShardStore {
   bool has_shadow_rows() const override { return has_shadow_rows_; }
   VersionedReader& get_versioned_reader() override { return versioned_reader_; }
   void write_row(const RowKey& key, const Value& value, const RowVersion& version = {}) override;
+  void write_encoded_rows(Tree tree, std::string_view rows) override;
   void set_horizons(const Horizons& horizons) override;
   PurgeScope get_purged_scope() const override { return get_durable_version()->purged_scope; }
   void set_owned_partitions(const PartitionSet& partitions, uint64_t clock) override;
@@ -111,6 +112,8 @@ class DiskShardStore final : public ShardStore {
   void adopt_checkpoint_horizons();
   void review_garbage();
   // Starts a new open buffer in front of `older_buffers`.
+  // `copy` is the row in the open buffer, and equals `row`.
+  void record_write(Tree tree, const BufferedRow& row, const BufferedRow& copy);
   void replace_open_buffer(std::vector<std::shared_ptr<WriteBuffer>> older_buffers);
   // Returns the previous view.
   std::shared_ptr<const StoreView> set_view(StoreView view);

@@ -2,14 +2,14 @@
 
 namespace tideline {
 
-void ItemCache::write_row(const RowKey& key, const BufferedRow& row) {
-  const bool is_stamped = key.kind == RowKind::kStampedItem;
-  const size_t size_class = key.item.size() % kItemSizeClassCount;
+void ItemCache::write_row(const BufferedRow& row, const BufferedRow& copy) {
+  const bool is_stamped = row.is_stamped();
+  const size_t size_class = row.get_item().size() % kItemSizeClassCount;
   if (is_stamped && !item_sizes_[size_class]) return;
   item_sizes_[size_class] = true;
   const uint64_t hash = hash_keyed(row.get_key());
   queue_prefetch(hash);
-  pending_writes_.push_back({hash, &row, is_stamped});
+  pending_writes_.push_back({hash, &copy, is_stamped});
   if (!pending_fills_.empty()) pending_fills_.erase(hash);
 }
 

@@ -31,8 +31,8 @@ class ItemCache {
     return cache_.find_value(hash, key);
   }
 
-  // `row` is the buffered write of `key`. It must live until the next call of apply_pending_writes.
-  void write_row(const RowKey& key, const BufferedRow& row);
+  // `copy` equals `row`, and must live until the next call of apply_pending_writes.
+  void write_row(const BufferedRow& row, const BufferedRow& copy);
   void apply_pending_writes();
 
   // Caches the latest `value` of `key`, which find_value has just missed.

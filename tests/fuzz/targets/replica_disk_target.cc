@@ -2,6 +2,7 @@
 #include "fuzz/targets/busy_cluster.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "protocol/records/epoch_format.h"
+#include "protocol/records/row_encoder.h"
 #include "protocol/replication/applier.h"
 
 namespace tideline::fuzz {
@@ -39,9 +40,18 @@ bool run_replica_disk(std::string_view bytes) {
   const auto write_row = [&](const RowKey& key, const Value& value, const RowVersion& /*version*/) {
     rows.write_row(sim::Rows::encode_row_key(key), encode(value));
   };
+  // A replica encodes the rows, and the other readers of the log expand them.
+  LogState replica_state = state;
+  const auto write_batch = [&](Tree tree, std::string_view batch) {
+    decode_buffered_rows(tree, batch, write_row);
+  };
+  DominanceMeter dominance;
+  RowEncoder encoder(write_batch, dominance);
   for (const std::string& payload : input.payloads) {
-    if (!state.apply_epoch({.payload = std::make_shared<const std::string>(payload)}, write_row, [] {}))
-      return false;
+    const Epoch epoch{.payload = std::make_shared<const std::string>(payload)};
+    const bool is_encoded = replica_state.apply_epoch(epoch, encoder, [] {});
+    encoder.flush_rows();
+    if (!state.apply_epoch(epoch, write_row, [] {}) || !is_encoded) return false;
   }
   EffectReader reader;
   return state.visit_open_records(reader) && reader.is_valid;
