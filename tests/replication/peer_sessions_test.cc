@@ -41,6 +41,25 @@ class IdleSessionHost : public SessionHost {
   uint64_t get_wall_clock() const override { return 0; }
 };
 
+TEST(PeerSessions, SendsANewTopologyToAllPeersUnlessOneHasSentIt) {
+  struct RecordingHost : IdleSessionHost {
+    void send_frame(NodeId receiver, std::string frame) override { frames[receiver] = std::move(frame); }
+    std::map<NodeId, std::string> frames;
+  };
+  Topology topology{.sites = {{"a"}, {"b"}, {"c"}}, .nodes = {{"a-1", 0}, {"b-1", 1}, {"c-1", 2}}};
+  RecordingHost origin_host;
+  RecordingHost peer_host;
+  PeerSessions origin({.topology = &topology, .node = 0, .process = 7}, origin_host, make_time(1));
+  PeerSessions peer({.topology = &topology, .node = 1, .process = 8}, peer_host, make_time(1));
+  topology.version = 2;
+  origin.set_topology(topology);
+  const std::string frame = encode(FrameKind::kTopology, ProcessId{7}, topology);
+  EXPECT_THAT(origin_host.frames, testing::ElementsAre(testing::Pair(1, frame), testing::Pair(2, frame)));
+  peer.receive_frame(0, frame, make_time(2));
+  peer.set_topology(topology);
+  EXPECT_THAT(peer_host.frames, testing::IsEmpty());
+}
+
 TEST(PeerSessions, DeliversAFrameOnlyToTheProcessThatItAddresses) {
   const Topology topology{.sites = {{"a"}, {"b"}}, .nodes = {{"a-1", 0}, {"b-1", 1}}};
   IdleSessionHost host;

@@ -71,10 +71,12 @@ TEST_F(WaiverScenario, AppliesToAnArbiter) {
 }
 
 TEST_F(WaiverScenario, AppliesToAChildThatForksAfterTheStart) {
+  cluster_->set_topology_blocked(kOregon, true);
   split_off_wallet();
   wait_until([&] { return get_node(kVirginia).get_disk().has_replica(kChild); });
   cut_all_power();
   ASSERT_FALSE(get_node(kOregon).get_disk().has_replica(kChild));
+  cluster_->set_topology_blocked(kOregon, false);
   start_all_except(kFrankfurt);
   expect_deposit();
 }

@@ -1,5 +1,7 @@
 #include "protocol/session/peer_sessions.h"
 
+#include "base/hash.h"
+
 namespace tideline {
 namespace {
 
@@ -32,6 +34,16 @@ void PeerSessions::set_topology(const Topology& topology) {
   hellos_.resize(topology_.nodes.size());
   link_monitor_.update_nodes();
   failure_detector_.set_topology(topology_);
+  // The node that has made a change sends it at once, since a split's partitions wait for the parent's leader
+  // to learn it. Hellos and a request would take two more round trips.
+  if (hash_bytes(encode(topology_)) == received_topology_hash_) return;
+  for (NodeId node = 0; node < topology_.nodes.size(); ++node) {
+    if (node != config_.node && topology_.has_node(node)) send_topology(node);
+  }
+}
+
+void PeerSessions::send_topology(NodeId receiver) {
+  host_.send_frame(receiver, encode(FrameKind::kTopology, config_.process, topology_));
 }
 
 std::string PeerSessions::make_frame_header(NodeId receiver, Lane lane) {
@@ -57,8 +69,9 @@ std::string_view PeerSessions::receive_frame(NodeId sender, std::string_view fra
     if (is_running_ && header.receiver == config_.process && channels_[sender].accept_frame(process, header))
       return decoder.get_remainder();
   } else if (kind == FrameKind::kTopologyRequest) {
-    host_.send_frame(sender, encode(FrameKind::kTopology, config_.process, topology_));
+    send_topology(sender);
   } else if (kind == FrameKind::kTopology) {
+    received_topology_hash_ = hash_bytes(decoder.get_remainder());
     host_.receive_topology(decoder.get_remainder());
   } else if (kind == FrameKind::kLoadReport) {
     host_.receive_load_report(decoder.get_remainder());

@@ -58,7 +58,7 @@ class PeerSessions {
   // `host` must outlive the sessions.
   PeerSessions(const SessionConfig& config, SessionHost& host, Time now);
 
-  // `topology` is a successor of the present one.
+  // `topology` is a successor of the present one. Unless it came from a peer, it is sent to all peers.
   void set_topology(const Topology& topology);
   // Returns the bytes that precede a packet in a frame. Frames must be sent in the order of these calls.
   std::string make_frame_header(NodeId receiver, Lane lane);
@@ -90,6 +90,7 @@ class PeerSessions {
   void start_workers_if_due(Time now);
   void send_hellos(Time now);
   void publish_links(Time now);
+  void send_topology(NodeId receiver);
 
   const SessionConfig config_;
   Topology topology_;
@@ -97,6 +98,8 @@ class PeerSessions {
   const Time created_at_;
   Time next_hello_;
   Time next_topology_request_;
+  // Of the last encoded topology from a peer.
+  uint64_t received_topology_hash_ = 0;
   bool is_running_ = false;
   // Indexed by NodeId.
   std::vector<PeerChannel> channels_;
