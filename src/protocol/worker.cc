@@ -17,6 +17,7 @@
 #include "protocol/restart/restart_readiness.h"
 #include "protocol/snapshot/read_server.h"
 #include "protocol/snapshot/snapshot_gateway.h"
+#include "protocol/split/child_checkpoint.h"
 #include "protocol/submit_queue.h"
 
 namespace tideline {
@@ -76,6 +77,7 @@ class Worker::State {
     replicas_by_shard_[shard] = nullptr;
     std::erase_if(replicas, [&](const auto& entry) { return entry.get() == replica; });
     removed_shards.insert(shard);
+    former_shards_.insert(shard);
     schedule.set_replicas(replicas);
   }
 
@@ -106,15 +108,17 @@ class Worker::State {
     host_.delete_replica(shard);
   }
 
-  // A reply to a previous replica must not count for this one. The node's waiver applies only if the shard
-  // has already used it, or to a fork, which inherits its parent's voters. Elsewhere it would only depose a
-  // leader.
+  // A reply to a previous replica must not count for this one, so it gets a new process id. A fork without a
+  // predecessor keeps the id under which the node may have granted a pre-vote, or its vote would be ignored.
+  // The node's waiver applies only if the shard has already used it, or to a fork, which inherits its
+  // parent's voters. Elsewhere it would only depose a leader.
   void add_later_replica(ReplicaDisk disk) {
     const ShardId shard = disk.shard;
     ShardWaiver waiver = arbiters_.take_waiver(shard);
     NodeStart start = services.replication.start;
-    start.process = services.random() | 1;
-    if (!waiver.has_started() && disk.checkpoint.index == 0) start.waiver = {};
+    const bool is_fork = disk.checkpoint.index > 0;
+    if (!is_fork || former_shards_.contains(shard)) start.process = services.random() | 1;
+    if (!waiver.has_started() && !is_fork) start.waiver = {};
     add_replica(std::move(disk), start);
     replicas_by_shard_[shard]->get_state().incarnation.adopt_waiver(std::move(waiver));
   }
@@ -433,7 +437,11 @@ class Worker::State {
       follow_placement(sender, status);
     if (is_new_term) {
       const Term failed_term = services.cluster_view.get_leader(status.shard).last_failed_term;
-      gateway.on_new_term(status.shard, /*follows_handover=*/failed_term + 1 < status.term);
+      // No earlier leader can have lost a send.
+      const bool is_first_leader =
+          status.term == kChildStart.term + 1 && services.topology.splits.find_split(status.shard) != nullptr;
+      if (!is_first_leader)
+        gateway.on_new_term(status.shard, /*follows_handover=*/failed_term + 1 < status.term);
       submit_queue_.expect_backlog();
     }
     if (!is_new_term && !status.is_handing_over) return true;
@@ -663,6 +671,8 @@ class Worker::State {
   Arbiters arbiters_{services.replication};
   // Those without a replica whose vote state has reached a release since the start.
   absl::flat_hash_set<ShardId> released_shards_;
+  // Those of which this process has removed a replica.
+  absl::flat_hash_set<ShardId> former_shards_;
   Publisher publisher_{services.topology,     services.node,   services.options,
                        services.cluster_view, services.outbox, services.clock.now};
   // The packet that is being received came through a relay.

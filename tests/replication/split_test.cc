@@ -70,17 +70,35 @@ class SplitWithSlowForks : public Split {
   }
 };
 
-// Known issue 248. Without a fault, each child should need one election. About one in ten needs two.
-TEST_F(SplitWithSlowForks, ExpectedFailureOfTheFirstElectionOfAChild) {
-  bool has_election_failed = false;
-  for (ShardId child = kChild; child < kChild + 60 && !has_election_failed; ++child) {
+// A voter may create its replica between its pre-vote and its vote.
+TEST_F(SplitWithSlowForks, EachChildNeedsOneElection) {
+  for (ShardId child = kChild; child < kChild + 60; ++child) {
     const auto election_count = get_counters().elections;
     request_split(child % kSiteCount);
     wait_until([&] { return cluster_->find_leader(child) != kNoNode; });
-    has_election_failed = get_counters().elections > election_count + 1;
+    ASSERT_EQ(get_counters().elections, election_count + 1) << "child " << child;
     run_for(3s);
   }
-  EXPECT_TRUE(has_election_failed);
+}
+
+// A new leader has an empty row cache.
+class SplitWithSlowReads : public Split {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    Split::configure_cluster(spec);
+    spec.disk.cache_miss_rate = 1;
+    spec.disk.max_read_time = 900ms;
+  }
+};
+
+TEST_F(SplitWithSlowReads, TheFirstLeaderOfAChildMakesNoOutcomeUnknown) {
+  const std::vector<Key> accounts = create_accounts();
+  request_split(kVirginia);
+  run_for(100ms);
+  std::vector<SendHandle> sends;
+  sends.reserve(accounts.size());
+  for (const Key& account : accounts) sends.push_back(submit_transaction(kVirginia, {make_add(account, 1)}));
+  EXPECT_THAT(await_answers(sends), Each("committed"));
 }
 
 TEST_F(Split, APartitionTakesItsRowsAndRequestIdsToAnotherRegion) {
