@@ -51,11 +51,11 @@ Result convert_result(Result result) {
   return -1;
 }
 
-int describe_inode(const std::shared_ptr<Inode>& inode, struct stat* status) {
+int describe_inode(SimulatedDisk& disk, const std::shared_ptr<Inode>& inode, struct stat* status) {
   if (!inode) return convert_result(-ENOENT);
   *status = {};
   status->st_ino = inode->number;
-  status->st_nlink = 1;
+  status->st_nlink = disk.get_tree().count_links(*inode);
   status->st_mtime = inode->change_count;
   status->st_mode = (inode->is_directory ? S_IFDIR : S_IFREG) | S_IRWXU;
   status->st_size = static_cast<off_t>(inode->file.get_contents().size());
@@ -65,7 +65,7 @@ int describe_inode(const std::shared_ptr<Inode>& inode, struct stat* status) {
 // Another thread can change a path between two calls that name it.
 int describe_path(SimulatedDisk& disk, const char* path, struct stat* status) {
   ThreadScheduler::find_current()->preempt_randomly();
-  return describe_inode(disk.get_tree().find_inode(path), status);
+  return describe_inode(disk, disk.get_tree().find_inode(path), status);
 }
 
 mode_t read_mode(int flags, va_list arguments) {
@@ -143,7 +143,7 @@ int truncate(const char* path, off_t size) noexcept {
 
 int fstat(int descriptor, struct stat* status) noexcept {
   TIDELINE_FORWARD_UNLESS_SIMULATED(descriptor, fstat, descriptor, status);
-  return describe_inode(disk->get_open_file(descriptor).inode, status);
+  return describe_inode(*disk, disk->get_open_file(descriptor).inode, status);
 }
 
 int stat(const char* path, struct stat* status) noexcept {
@@ -190,6 +190,11 @@ int mkdir(const char* path, mode_t mode) noexcept {
 int rename(const char* source, const char* destination) noexcept {
   TIDELINE_FORWARD_UNLESS_SIMULATED(AT_FDCWD, rename, source, destination);
   return convert_result(disk->rename_path(source, destination));
+}
+
+int link(const char* source, const char* destination) noexcept {
+  TIDELINE_FORWARD_UNLESS_SIMULATED(AT_FDCWD, link, source, destination);
+  return convert_result(disk->link_path(source, destination));
 }
 
 int unlinkat(int directory, const char* path, int flags) noexcept {

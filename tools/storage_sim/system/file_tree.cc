@@ -46,6 +46,21 @@ int FileTree::create_inode(const Path& path, bool is_directory) {
   return 0;
 }
 
+size_t FileTree::count_links(const Inode& inode) const {
+  if (!inode.was_linked) return 1;
+  return std::ranges::count(list_files(), &inode, [](const auto& file) { return file.second.get(); });
+}
+
+int FileTree::link_entry(const Path& source, const Path& destination) {
+  if (find_inode(destination)) return EEXIST;
+  const std::shared_ptr<Inode> inode = find_inode(source);
+  const std::shared_ptr<Inode> directory = find_inode(destination.parent_path());
+  if (!inode || !directory) return ENOENT;
+  inode->was_linked = true;
+  add_change({{directory, destination.filename(), inode}});
+  return 0;
+}
+
 int FileTree::remove_entry(const Path& path) {
   const std::shared_ptr<Inode> inode = find_inode(path);
   if (!inode) return ENOENT;

@@ -22,6 +22,8 @@ struct Inode {
   Entries durable_entries;
   // Of a directory. It stands for the modification time.
   uint32_t change_count = 0;
+  // It has had a second name.
+  bool was_linked = false;
 };
 
 // Paths are absolute and normal. Methods that return an int return 0 or an errno value.
@@ -34,8 +36,10 @@ class FileTree {
   std::shared_ptr<Inode> find_inode(const Path& path) const;
   // Returns all regular files.
   FileList list_files() const;
+  size_t count_links(const Inode& inode) const;
 
   int create_inode(const Path& path, bool is_directory);
+  int link_entry(const Path& source, const Path& destination);
   int remove_entry(const Path& path);
   int rename_entry(const Path& source, const Path& destination);
   void sync_directory(const Inode& directory);

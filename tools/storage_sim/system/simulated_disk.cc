@@ -95,6 +95,10 @@ int SimulatedDisk::rename_path(const Path& source, const Path& destination) {
                                                               : -EIO;
 }
 
+int SimulatedDisk::link_path(const Path& source, const Path& destination) {
+  return begin_operation(DiskOperation::kCreate, destination) ? -tree_.link_entry(source, destination) : -EIO;
+}
+
 int SimulatedDisk::remove_path(const Path& path) {
   return begin_operation(DiskOperation::kRemove, path) ? -tree_.remove_entry(path) : -EIO;
 }

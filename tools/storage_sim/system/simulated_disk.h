@@ -56,6 +56,7 @@ class SimulatedDisk {
   int sync_file(int descriptor);
   int create_directory(const Path& path);
   int rename_path(const Path& source, const Path& destination);
+  int link_path(const Path& source, const Path& destination);
   int remove_path(const Path& path);
   // Other programs use the volume too, so it may be almost full at any time.
   uint64_t get_available_bytes() const { return context_.random.draw_chance(30) ? 0 : uint64_t{1} << 40; }
