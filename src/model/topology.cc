@@ -1,6 +1,7 @@
 #include "model/topology.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -102,12 +103,16 @@ void Topology::set_replicas(ShardId shard, const ReplicaNodes& replicas) {
 std::vector<uint16_t> Topology::assign_workers(NodeId node, int worker_count) const {
   std::vector<uint16_t> workers(kMaxShardCount);
   int next_worker = 0;
-  for (const int replica_index : {0, 1, 2, -1}) {
-    for (size_t shard = 0; shard < shards.size(); ++shard) {
-      if (find_replica_index(static_cast<ShardId>(shard), node) != replica_index) continue;
-      workers[shard] = static_cast<uint16_t>(next_worker++ % worker_count);
-    }
-  }
+  // A shard without a replica may move here. Ids alternate between sites, so dealing them by id could give
+  // one worker all that this node may come to lead.
+  const auto get_group = [&](ShardId shard) {
+    const int replica_index = find_replica_index(shard, node);
+    return replica_index >= 0 ? replica_index : int{kReplicaCount} + shards[shard].home_site;
+  };
+  std::vector<ShardId> order(shards.size());
+  std::iota(order.begin(), order.end(), ShardId{0});
+  std::ranges::stable_sort(order, {}, get_group);
+  for (const ShardId shard : order) workers[shard] = static_cast<uint16_t>(next_worker++ % worker_count);
   for (size_t shard = shards.size(); shard < workers.size(); ++shard)
     workers[shard] = static_cast<uint16_t>(next_worker++ % worker_count);
   return workers;

@@ -143,7 +143,7 @@ struct Topology {
   bool has_node(NodeId node) const { return node < nodes.size() && !nodes[node].is_removed(); }
   // Returns the worker of `node` for each shard: the owner of its replica, or else the preferred gateway.
   // Home shards are spread first, because leaders do most of the work. The result covers all possible shards,
-  // so that later splits do not change it.
+  // and ShardWorkers::assign_children improves it after a split.
   std::vector<uint16_t> assign_workers(NodeId node, int worker_count) const;
   // Returns a hash of what peers and stored data must agree on: the node ids, the placement of replicas and
   // the mapping of partitions in the first version. All versions of a topology have the same.

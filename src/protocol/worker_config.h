@@ -2,8 +2,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
-#include "model/topology.h"
+#include "model/shard_workers.h"
 #include "ports/log.h"
 #include "ports/shard_store.h"
 #include "protocol/options.h"
@@ -22,9 +23,11 @@ struct WorkerConfig {
   // Shared by the workers of the node. If it is null, the worker has options.memory_limits to itself.
   std::shared_ptr<NodeMemory> memory;
   ClusterVersions versions;
+  // Without it, Topology::assign_workers also applies to later children.
+  std::optional<ShardWorkers> shard_workers;
 };
 
-// The stored state of one replica. Topology::assign_workers says which worker owns it.
+// The stored state of one replica. ShardWorkers says which worker owns it.
 struct ReplicaDisk {
   ShardId shard = 0;
   ShardStore* store = nullptr;

@@ -348,25 +348,39 @@ ReplicaList DataDirectory::get_replica_list() const {
   return replica_list_;
 }
 
-void DataDirectory::write_replica_list(ReplicaList list) {
+void DataDirectory::commit_replica_list(ReplicaList list) {
   lock_file_->check_path();
-  for (const Path& directory : get_copy_directories())
-    owner_.write_file(file_system_, directory / kReplicaListName, kReplicaListRole, encode(list));
+  owner_.write_file(file_system_, get_copy_directories()[0] / kReplicaListName, kReplicaListRole,
+                    encode(list));
   const std::lock_guard lock(replica_list_mutex_);
   replica_list_ = std::move(list);
+}
+
+void DataDirectory::copy_replica_list() {
+  owner_.write_file(file_system_, get_copy_directories()[1] / kReplicaListName, kReplicaListRole,
+                    encode(get_replica_list()));
 }
 
 void DataDirectory::set_replica_state(ShardId shard, ReplicaList::State state) {
   ReplicaList list = get_replica_list();
   list.set_state(shard, state);
-  write_replica_list(std::move(list));
+  commit_replica_list(std::move(list));
+  // A crash before the second copy of an addition, together with damage to the first, loses the replica as
+  // damage to its store would. So a new replica need not wait for it.
+  if (state != ReplicaList::State::kPresent) copy_replica_list();
 }
 
-bool DataDirectory::add_store(ShardId shard, absl::FunctionRef<bool()> fill_directory) {
+void DataDirectory::prepare_store(ShardId shard) {
+  if (!prepared_shards_.insert(shard).second) return;
   set_replica_state(shard, ReplicaList::State::kObsolete);
   empty_store_directory(shard);
   create_store_directories({shard});
   MountMarkers(file_system_, {get_store_directory(shard)}).update_markers();
+}
+
+bool DataDirectory::add_store(ShardId shard, absl::FunctionRef<bool()> fill_directory) {
+  prepare_store(shard);
+  prepared_shards_.erase(shard);
   if (!fill_directory()) return false;
   set_replica_state(shard, ReplicaList::State::kPresent);
   return true;
@@ -378,6 +392,7 @@ bool DataDirectory::remove_obsolete_file() {
   const std::vector<ShardId> shards = get_replica_list().obsolete_shards;
   if (shards.empty()) return false;
   const ShardId shard = shards.front();
+  prepared_shards_.erase(shard);
   const Path directory = get_store_directory(shard);
   for (const std::string& name : list_volume_entries(directory)) {
     if (!name.ends_with(".sst")) continue;
@@ -454,7 +469,8 @@ void DataDirectory::complete_layout() {
   write_identity(directory_);
   create_store_directories(get_shards());
   write_identity(directory_ / "data");
-  write_replica_list(get_replica_list());
+  commit_replica_list(get_replica_list());
+  copy_replica_list();
 }
 
 void DataDirectory::create_store_directories(const std::vector<ShardId>& shards) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -96,9 +97,13 @@ class DataDirectory {
   bool has_discarded_store(ShardId shard) const;
 
   // One thread at a time may call this group. Each change of the list is durable.
-  // Empties or creates the directory of `shard`, which has no replica, and lets `fill_directory` add files.
-  // If that returns true, it lists the replica. Returns that result.
+  // Lists the directory of `shard`, which has no replica, as obsolete, and empties or creates it.
+  void prepare_store(ShardId shard);
+  // Does that unless it is done, and lets `fill_directory` add files. If that returns true, it lists the
+  // replica in the copy of the list that counts, and copy_replica_list must follow. Returns that result.
   bool add_store(ShardId shard, absl::FunctionRef<bool()> fill_directory);
+  // Writes the second copy of the list.
+  void copy_replica_list();
   // Lists the replica of `shard` as obsolete. Its files stay.
   void remove_store(ShardId shard);
   // Removes one table of an obsolete store, or the rest of one that has none. Returns false if none is left.
@@ -126,7 +131,8 @@ class DataDirectory {
   bool load_owner();
   void load_replica_list();
   ReplicaList get_replica_list() const;
-  void write_replica_list(ReplicaList list);
+  // Writes the first copy only.
+  void commit_replica_list(ReplicaList list);
   void set_replica_state(ShardId shard, ReplicaList::State state);
   // Removes the files of an obsolete store durably, and the marker of its checkpoint, which needs a sync.
   void empty_store_directory(ShardId shard);
@@ -150,6 +156,8 @@ class DataDirectory {
   FileOwner owner_;
   mutable std::mutex replica_list_mutex_;
   ReplicaList replica_list_;
+  // Their directories are as prepare_store has left them.
+  std::set<ShardId> prepared_shards_;
   FileSystem& file_system_;
   std::unique_ptr<File> lock_file_;
   std::atomic<bool> has_record_ = false;

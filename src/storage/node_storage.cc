@@ -92,6 +92,7 @@ class DiskNodeStorage final : public NodeStorage {
     replicas_.create_replica(shard, std::move(on_ready));
   }
   void delete_replica(ShardId shard) override { replicas_.delete_replica(shard); }
+  void prepare_fork(ShardId parent, ShardId child) override { replicas_.prepare_fork(parent, child); }
   void finish_fork(ShardId child, std::function<void(StoredReplica)> on_ready) override {
     replicas_.finish_fork(child, std::move(on_ready));
   }

@@ -14,7 +14,7 @@
 #include <string>
 #include <vector>
 
-#include "model/topology.h"
+#include "model/shard_workers.h"
 #include "ports/log.h"
 #include "ports/shard_store.h"
 #include "storage/io/storage_error.h"
@@ -82,6 +82,8 @@ struct StorageConfig {
   std::function<void(ShardId child)> on_fork;
   // Returns the active cluster version, which determines the optional files. Any thread may call it.
   std::function<ClusterVersion()> get_cluster_version = [] { return kNewestClusterVersion; };
+  // Replaces Topology::assign_workers.
+  std::optional<ShardWorkers> shard_workers;
 };
 
 // The recovered state of one replica.
@@ -137,6 +139,9 @@ class NodeStorage {
   // `on_ready` from a storage thread, without its vote state.
   virtual void create_replica(ShardId shard, std::function<void(StoredReplica)> on_ready) = 0;
   virtual void delete_replica(ShardId shard) = 0;
+  // Announces a split. If the node has a replica of `parent`, it starts the steps of a fork that need not
+  // wait for the SplitRecord, which shortens the pause of the child's partitions.
+  virtual void prepare_fork(ShardId parent, ShardId child) = 0;
   // Follows StorageConfig::on_fork. It is like create_replica, but the replica has the fork's checkpoint.
   virtual void finish_fork(ShardId child, std::function<void(StoredReplica)> on_ready) = 0;
   // Returns those of which the node has a replica now, in ascending order.

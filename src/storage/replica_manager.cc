@@ -8,8 +8,8 @@ namespace tideline {
 
 ReplicaManager::ReplicaManager(Parts parts)
     : parts_(std::move(parts)),
-      shard_workers_(parts_.config.location.topology->assign_workers(parts_.config.location.node,
-                                                                     parts_.config.worker_count)),
+      shard_workers_(parts_.config.shard_workers.value_or(parts_.config.location.topology->assign_workers(
+          parts_.config.location.node, parts_.config.worker_count))),
       pool_({.thread_name = "store-change"}, parts_.context.stop_signal) {}
 
 void ReplicaManager::stop_threads() {
@@ -39,6 +39,17 @@ void ReplicaManager::create_replica(ShardId shard, ReadyHandler on_ready) {
   post_change(shard, [this, shard, on_ready = std::move(on_ready)] {
     add_replica(
         shard, [] { return true; }, on_ready);
+  });
+}
+
+void ReplicaManager::prepare_fork(ShardId parent, ShardId child) {
+  pool_.post_task([this, parent, child] {
+    if (!parts_.directory.has_replica(parent) || parts_.directory.has_replica(child)) return;
+    // The fork's own checkpoint then has few rows to sort.
+    parts_.stores.visit_store(parent, [](DiskShardStore& store, const StoreContext& /*context*/) {
+      store.request_checkpoint(std::numeric_limits<EpochIndex>::max());
+    });
+    parts_.directory.prepare_store(child);
   });
 }
 
@@ -112,6 +123,7 @@ void ReplicaManager::add_replica(ShardId shard, absl::FunctionRef<bool()> fill_d
   watch_store(shard);
   report_replica_count();
   on_ready(std::move(replica));
+  parts_.directory.copy_replica_list();
 }
 
 bool ReplicaManager::has_checkpoint(ShardId shard) const {

@@ -47,6 +47,7 @@ class ReplicaManager {
   // See NodeStorage.
   void create_replica(ShardId shard, ReadyHandler on_ready);
   void delete_replica(ShardId shard);
+  void prepare_fork(ShardId parent, ShardId child);
   void finish_fork(ShardId child, ReadyHandler on_ready);
   void rebuild_store(ShardId shard, const StorageError& damage, ReadyHandler on_ready);
 
@@ -67,7 +68,7 @@ class ReplicaManager {
   void report_replica_count();
 
   const Parts parts_;
-  const std::vector<uint16_t> shard_workers_;
+  const ShardWorkers shard_workers_;
   // By shard: the log records that this class has appended. After the start, only pool_ uses it.
   std::map<ShardId, uint64_t> own_record_counts_;
   // By child: the forks that wait for finish_fork. Only pool_ uses it.

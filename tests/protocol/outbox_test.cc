@@ -39,7 +39,14 @@ class OutboxTest : public testing::Test, protected WorkerHost {
   const NodeMemoryLimits limits_{.control_packet_bytes = kPoolBytes};
   const std::shared_ptr<NodeMemory> memory_ = std::make_shared<NodeMemory>(limits_);
   ClusterView cluster_view_{kNodeCount, 1, std::chrono::seconds(1)};
-  Outbox outbox_{cluster_view_, memory_, limits_, kNodeCount, 0, 0, {0}, {.active = kNewestClusterVersion}};
+  Outbox outbox_{cluster_view_,
+                 memory_,
+                 limits_,
+                 kNodeCount,
+                 0,
+                 0,
+                 std::vector<uint16_t>{0},
+                 {.active = kNewestClusterVersion}};
   std::string sent_bytes_;
   std::vector<std::shared_ptr<const SharedPacket>> large_packets_;
 };

@@ -66,7 +66,7 @@ class PublisherTest : public testing::Test, private WorkerHost {
                  kNodeCount,
                  0,
                  0,
-                 {0, 0}};
+                 std::vector<uint16_t>{0, 0}};
   Publisher publisher_{topology_, 0, options_, cluster_view_, outbox_, now_};
 
  private:

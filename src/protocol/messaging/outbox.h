@@ -11,6 +11,7 @@
 #include "admission/node_memory.h"
 #include "base/check.h"
 #include "model/answer.h"
+#include "model/shard_workers.h"
 #include "ports/network.h"
 #include "protocol/durability/dependency_vector.h"
 #include "protocol/messages/schema.h"
@@ -25,19 +26,18 @@ struct RelayedPacket;
 struct Report;
 
 // True if a message with `envelope` is for `worker_index` of the node that has `shard_workers`.
-inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index,
-                          std::span<const uint16_t> shard_workers) {
+inline bool is_for_worker(const Envelope& envelope, uint16_t worker_index, const ShardWorkers& shard_workers,
+                          size_t shard_count = kMaxShardCount) {
   const Route route = envelope.get_schema().route;
   if (route == Route::kAllWorkers) return true;
   if (route == Route::kGateway) return envelope.target == worker_index;
-  return envelope.target < shard_workers.size() && shard_workers[envelope.target] == worker_index;
+  return envelope.target < shard_count && shard_workers[envelope.target] == worker_index;
 }
 
 class Outbox {
  public:
-  // `shard_workers` is Topology::assign_workers for `node`.
   Outbox(const ClusterView& cluster_view, std::shared_ptr<NodeMemory> memory, const NodeMemoryLimits& limits,
-         size_t node_count, NodeId node, uint16_t worker_index, std::vector<uint16_t> shard_workers,
+         size_t node_count, NodeId node, uint16_t worker_index, ShardWorkers shard_workers,
          ClusterVersions versions = {})
       : cluster_view_(cluster_view),
         versions_(versions),
@@ -107,7 +107,7 @@ class Outbox {
 
   // True if a message with `envelope` that arrives at this node is for this worker.
   bool is_for_this_worker(const Envelope& envelope) const {
-    return is_for_worker(envelope, worker_index_, std::span(shard_workers_).first(shard_count_));
+    return is_for_worker(envelope, worker_index_, shard_workers_, shard_count_);
   }
   bool has_loopback_messages() const { return !loopback_.is_empty() || !closed_loopback_.empty(); }
   // Returns the size of the packet that take_loopback_messages would return.
@@ -176,7 +176,7 @@ class Outbox {
   const size_t max_open_bytes_;
   NodeId node_;
   uint16_t worker_index_;
-  std::vector<uint16_t> shard_workers_;
+  ShardWorkers shard_workers_;
   // A message for a shard that the topology does not have yet is for no worker.
   size_t shard_count_ = 0;
   std::vector<LanePackets> packets_;

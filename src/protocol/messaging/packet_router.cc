@@ -87,7 +87,7 @@ void PacketRouter::route_message(NodeId sender, std::string_view delimited_bytes
   if (!decoder.read(envelope) || !versions_.is_supported(envelope.version))
     return batch.broadcast_message(sender, delimited_bytes);
   if (const Route route = envelope.get_schema().route; route != Route::kAllWorkers) {
-    if (route != Route::kGateway && envelope.target >= shard_workers_.size()) return;
+    if (route != Route::kGateway && envelope.target >= shard_workers_.get_shard_count()) return;
     const size_t worker_index = route == Route::kGateway ? envelope.target : shard_workers_[envelope.target];
     if (worker_index < worker_count_) batch.workers[worker_index].add_message(sender, delimited_bytes);
     return;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/cluster_version.h"
+#include "model/shard_workers.h"
 #include "protocol/durability/publication_set.h"
 
 namespace tideline {
@@ -60,8 +61,7 @@ class RoutedPackets {
 // Thread-safe.
 class PacketRouter {
  public:
-  // `shard_workers` is Topology::assign_workers for the node.
-  PacketRouter(std::vector<uint16_t> shard_workers, size_t worker_count, ClusterVersions versions = {})
+  PacketRouter(ShardWorkers shard_workers, size_t worker_count, ClusterVersions versions = {})
       : shard_workers_(std::move(shard_workers)), worker_count_(worker_count), versions_(versions) {}
 
   // Every worker gets the messages that cannot be decoded, and counts them as malformed.
@@ -81,7 +81,7 @@ class PacketRouter {
   bool add_publications(std::string_view fields, ClusterVersion version, Batch& batch) const;
   void merge_batch(const Batch& batch, RoutedPackets& routed);
 
-  const std::vector<uint16_t> shard_workers_;
+  const ShardWorkers shard_workers_;
   const size_t worker_count_;
   const ClusterVersions versions_;
 

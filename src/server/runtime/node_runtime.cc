@@ -155,6 +155,7 @@ absl::Status NodeRuntime::start_node() {
       .on_replica_count = [this](size_t replica_count) { update_replica_shares(replica_count); },
       .on_fork = [this](ShardId child) { finish_fork(child); },
       .get_cluster_version = [this] { return topology_cache_.get_versions().active; },
+      .shard_workers = shard_workers_,
   };
   if (absl::Status status = migrate_data_directory(storage_config); !status.ok()) return status;
   auto storage = NodeStorage::open_storage(storage_config);
@@ -286,6 +287,11 @@ void NodeRuntime::update_peers() {
 
 // The exchange must know a new node before a worker sends to it.
 void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology) {
+  const size_t first_child = std::exchange(applied_shard_count_, topology->shards.size());
+  shard_workers_.assign_children(*topology, options_.node, workers_.size(), first_child,
+                                 storage_->list_shards());
+  for (auto child = static_cast<ShardId>(first_child); child < applied_shard_count_; ++child)
+    storage_->prepare_fork(topology->splits.find_split(child)->parent, child);
   update_peers();
   tick_clock_.set_node_count(count_present_nodes(*topology));
   for (const auto& driver : workers_)
@@ -327,7 +333,8 @@ void NodeRuntime::start_workers() {
                                      .start = start_,
                                      .random_seed = generate_random_seed(),
                                      .memory = memory,
-                                     .versions = options_.versions};
+                                     .versions = options_.versions,
+                                     .shard_workers = shard_workers_};
     workers_[index]->configure_worker(worker_config, *storage_);
   }
   worker_pool_.start_threads();

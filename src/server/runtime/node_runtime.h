@@ -127,7 +127,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   ClusterConfig address_config_ = config_;
   const Time start_time_ = read_monotonic_clock();
   // Indexed by ShardId.
-  const std::vector<uint16_t> shard_workers_;
+  ShardWorkers shard_workers_;
+  // The shards of the last applied topology.
+  size_t applied_shard_count_ = topology_.shards.size();
   PacketRouter packet_router_;
   MemoryPool buffer_pool_;
   MemoryPool large_request_pool_;

@@ -37,7 +37,8 @@ bool write_forked_store(const StoreContext& context, const StoreFork& fork, cons
     return false;
   for (const Table* table : unlinked_tables)
     copy_table(context, *table, directory / table->get_path().filename());
-  sync_directory(context.file_system, directory);
+  // The directory is obsolete until it is complete, so the manifest's sync of it suffices for all names.
+  const File marker(context.file_system, directory / kCheckpointMarkerName, O_WRONLY | O_CREAT);
 
   Version version = *fork.version;
   narrow_version(version, std::make_shared<const StoreOwnership>(fork.partitions));

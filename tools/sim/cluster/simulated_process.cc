@@ -42,6 +42,8 @@ void SimulatedProcess::adopt_topology(const Topology& topology) {
                       "node {}: topology version {} contradicts version {}", storage_.node, topology.version,
                       topology_.version);
     cluster_.environment.print_trace("node {} adopts topology version {}", storage_.node, topology.version);
+    worker_indexes_.assign_children(topology, storage_.node, cluster_.spec.worker_counts[storage_.node],
+                                    topology_.shards.size());
     storage_.disk.topology = topology_ = topology;
     sessions_.set_topology(topology);
     for (SimulatedWorker& worker : workers_)
@@ -99,7 +101,8 @@ void SimulatedProcess::start_workers() {
                               start_,
                               cluster_.environment.random.draw_bits(),
                               memory_,
-                              {.active = topology_.cluster_version}};
+                              {.active = topology_.cluster_version},
+                              worker_indexes_};
     workers_.emplace_back(
         cluster_, storage_, log_, clock_, config,
         [this, index](NodeId receiver, Lane lane, const std::string& packet) {

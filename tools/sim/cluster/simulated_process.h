@@ -64,7 +64,7 @@ class SimulatedProcess final : private SessionHost {
   const NodeStart start_;
   std::string exit_reason_;
   Topology topology_;
-  std::vector<uint16_t> worker_indexes_;
+  ShardWorkers worker_indexes_;
   // Present once the workers have started.
   std::optional<PacketRouter> packet_router_;
   std::shared_ptr<NodeMemory> memory_;
