@@ -52,6 +52,26 @@ TEST_F(LockQueue, OverlappingReadsOfTwoRegionsAbortNoCredit) {
   EXPECT_LT(get_max_latency(credits), 1s);
 }
 
+// Each read of one account runs as soon as that account is free. The transfers that have waited behind it
+// must not lock the account again before the wide read, which needs all four at once.
+TEST_F(LockQueue, ReadsOfSingleAccountsLetNoTransferPassAWideRead) {
+  const auto make_payer = [](int index) { return make_key(kVirginia, fmt::format("payer-{}", index % 4)); };
+  Operations wide_read{make_get(frankfurt_wallet_), make_get(oregon_wallet_)};
+  for (int index = 0; index < 4; ++index) wide_read.push_back(make_get(make_payer(index)));
+  std::vector<SendHandle> wide_reads;
+  const auto transfers = run_sends(1600, 5ms, [&](int index) {
+    // These reads make Tokyo the decider of the transfers.
+    submit_transaction(kTokyo, {make_get(tokyo_wallet_)});
+    if (index % 3 == 0) submit_transaction(kVirginia, {make_get(make_payer(index))});
+    if (index >= 400 && index % 300 == 100) wide_reads.push_back(submit_transaction(kFrankfurt, wide_read));
+    const Key payer = make_payer(environment_.random.draw_integer(0, 3));
+    return submit_transaction(kVirginia, {make_add(payer, -1), make_add(tokyo_wallet_, 1)});
+  });
+  EXPECT_THAT(await_answers(wide_reads), Each(StartsWith("committed")));
+  EXPECT_LT(get_max_latency(wide_reads).count(), Duration(700ms).count());
+  EXPECT_THAT(await_answers(transfers), Each("committed"));
+}
+
 TEST_F(LockQueue, ScanIsNotStarvedByStampedPuts) {
   const Key history = virginia_wallet_.with_item("h/");
   SendHandle scan;

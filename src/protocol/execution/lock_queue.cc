@@ -5,6 +5,9 @@
 namespace tideline {
 namespace {
 
+// Keeps the search linear for a batch of followers that are all in one queue.
+constexpr size_t kMaxSkippedRequestCount = 32;
+
 // The items and the prefixes of stamped puts that a piece writes in one partition.
 class WrittenKeys {
  public:
@@ -72,7 +75,7 @@ void QueueEntry::estimate_start(Time time) {
     expected_start_ = std::max(expected_start_, request.key->locks->get_last_expected_release(request.mode));
 }
 
-QueueEntry* find_older_request(const Piece& piece, Time now) {
+QueueEntry* find_older_request(const Piece& piece, Time now, std::optional<Time> follow_start) {
   const Time release_time = now + piece.lock_plan.lock_duration;
   uint64_t oldest_timestamp = piece.lock_plan.priority.start_timestamp;
   QueueEntry* oldest_entry = nullptr;
@@ -80,8 +83,17 @@ QueueEntry* find_older_request(const Piece& piece, Time now) {
     if (key == nullptr || key->locks == nullptr) return;
     for (const LockMode requested_mode : kLockModes) {
       if (!are_conflicting(mode, requested_mode)) continue;
-      for (const LockRequest& request : key->locks->get_requests(requested_mode)) {
-        if (request.start_timestamp >= oldest_timestamp) break;
+      const KeyLocks::RequestQueue& requests = key->locks->get_requests(requested_mode);
+      size_t skipped_count = 0;
+      // The requests with the timestamp 0 hold no locks.
+      for (auto next = follow_start.has_value() ? requests.upper_bound(LockRequest()) : requests.begin();
+           next != requests.end() && next->start_timestamp < oldest_timestamp; ++next) {
+        const LockRequest& request = *next;
+        if (follow_start.has_value() && (!request.entry->get_lock_plan().holds_locks_elsewhere ||
+                                         request.entry->get_holder_wait_start() > *follow_start)) {
+          if (++skipped_count == kMaxSkippedRequestCount) break;
+          continue;
+        }
         if (!overlaps(request)) continue;
         // Later requests wait for the same holders, so the oldest one stands for all.
         if (release_time <= request.entry->get_expected_start()) break;

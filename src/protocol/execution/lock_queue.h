@@ -28,6 +28,10 @@ class QueueEntry {
   void estimate_start(Time time);
   Time get_expected_start() const { return expected_start_; }
   const LockPlan& get_lock_plan() const { return piece_.lock_plan; }
+  // The piece waits for holders, and not behind another piece.
+  void record_wait_for_holders(Time now) { holder_wait_start_ = std::min(holder_wait_start_, now); }
+  // Returns Time::max() if it has never waited for holders.
+  Time get_holder_wait_start() const { return holder_wait_start_; }
 
  private:
   struct Request {
@@ -42,12 +46,15 @@ class QueueEntry {
   std::forward_list<Request> requests_;
   bool is_queued_ = false;
   Time expected_start_;
+  Time holder_wait_start_ = Time::max();
   WaiterList followers_;
 };
 
 // Returns the entry of the oldest piece that `piece` would delay by taking its locks now, if that is older.
 // `piece` delays nobody whose present holders should be decided after it.
-QueueEntry* find_older_request(const Piece& piece, Time now);
+// `follow_start` is as in WaitState. If it is set, only the pieces count that then waited for holders
+// already, and whose wait prolongs locks on other shards.
+QueueEntry* find_older_request(const Piece& piece, Time now, std::optional<Time> follow_start);
 
 // What the scheduler keeps about a piece that has had to wait.
 struct WaitState final : SetHook, Recycled<WaitState> {
@@ -70,8 +77,8 @@ struct WaitState final : SetHook, Recycled<WaitState> {
   // this mode. Its timer then does not start an evaluation, which would load the rows again.
   std::optional<LockMode> overdue_mode;
   bool has_waited_for_holders = false;
-  // It has waited behind another piece, which it does only once.
-  bool has_followed = false;
+  // When it first waited behind another piece.
+  std::optional<Time> follow_start;
   // If it still waits behind that piece at this time, it aborts.
   Time abort_time;
 };

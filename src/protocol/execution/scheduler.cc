@@ -70,7 +70,7 @@ void Scheduler::run_woken_pieces() {
   for (auto next = batch.begin(); next != batch.end();) {
     auto& piece = static_cast<Piece&>(*next++);
     const WaitState& state = *piece.wait_state_;
-    if ((state.has_waited_for_holders || state.has_followed) && !piece.renew_lock_plan())
+    if ((state.has_waited_for_holders || state.follow_start.has_value()) && !piece.renew_lock_plan())
       abort_on_conflict(piece, clock_.now);
   }
   const auto get_order = [](const Waiter& waiter) {
@@ -153,8 +153,9 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
   if (!claims_.is_empty() && wait_for_claim(piece, evaluation)) return true;
   if (!intents_.is_empty() && wait_for_intent(piece, evaluation)) return true;
   const LockPlan& plan = piece.lock_plan;
-  if (!plan.takes_locks || (piece.wait_state_ != nullptr && piece.wait_state_->has_followed)) return false;
-  QueueEntry* predecessor = find_older_request(piece, clock_.now);
+  if (!plan.takes_locks) return false;
+  QueueEntry* predecessor = find_older_request(
+      piece, clock_.now, piece.wait_state_ == nullptr ? std::nullopt : piece.wait_state_->follow_start);
   if (predecessor == nullptr) return false;
 
   const Time predecessor_start = std::max(clock_.now, predecessor->get_expected_start());
@@ -169,7 +170,7 @@ bool Scheduler::postpone_piece(Piece& piece, Evaluation& evaluation) {
   const Time abort_time = plan.holds_locks_elsewhere ? predecessor_start + kDecisionSlack : Time::max();
   WaitState& state = begin_wait(piece, Cause::kLockTimeout, abort_time);
   state.abort_time = abort_time;
-  state.has_followed = true;
+  state.follow_start = state.follow_start.value_or(clock_.now);
   state.queue_entry.join_queues();
   state.queue_entry.estimate_start(predecessor_start);
   predecessor->add_follower(piece);
@@ -291,6 +292,7 @@ void Scheduler::wait_for_holders(Piece& piece, const Evaluation& evaluation) {
   state.queue_entry.join_queues();
   if (!needs_all_holders_gone || is_request_key) state.queue_entry.request_exclusion(key);
   state.queue_entry.estimate_start(release_time);
+  state.queue_entry.record_wait_for_holders(clock_.now);
 }
 
 void Scheduler::record_delay_by_reader(Piece& piece) {

@@ -2,7 +2,8 @@
 //
 //  - A blocked piece waits for its key, and is queued on all its keys (lock_queue.h).
 //  - A piece that would take a lock first waits behind the oldest queued piece that it would delay, but only
-//    once. So readers and writers of a hot key alternate in batches.
+//    once. So readers and writers of a hot key alternate in batches. Its batch also awaits the pieces that
+//    were ahead of it with locks elsewhere, which may need more keys than the oldest one.
 //  - Wait-die prevents deadlocks: a piece whose transaction holds locks elsewhere waits only for holders that
 //    it outranks, and behind a queued piece only for a limited time. Otherwise it aborts, and its origin
 //    retries.
