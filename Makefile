@@ -35,8 +35,21 @@ packages:
 lint-packages:
 	@scripts/install-packages.sh scripts/debian-lint-packages.txt
 
-build/build.ninja: | packages
-	$(call configure,build)
+# The compiler optimizes the server for a profile of the built-in workloads. It is recorded once, until `make clean`.
+PROFILE_DIRECTORY = build-profile/profile
+# $(call configure_profile_step,DIRECTORY,STEP)
+configure_profile_step = cmake -S . -B $(1) -G Ninja -DTIDELINE_PROFILE_STEP=$(2) \
+	"-DTIDELINE_PROFILE_DIRECTORY=$(CURDIR)/$(PROFILE_DIRECTORY)"
+
+$(PROFILE_DIRECTORY)/complete: | packages
+	$(call configure_profile_step,build-profile,generate)
+	$(call build,build-profile,tideline-replay)
+	rm -rf $(PROFILE_DIRECTORY)
+	scripts/record-profile.sh build-profile $(JOBS)
+	touch $@
+
+build/build.ninja: $(PROFILE_DIRECTORY)/complete | packages
+	$(call configure_profile_step,build,use)
 
 demo: build/build.ninja
 	$(call build,build,tideline)
@@ -84,4 +97,4 @@ package: build/build.ninja
 	cd build && cpack
 
 clean:
-	rm -rf build build-lint build-asan build-tsan
+	rm -rf build build-profile build-lint build-asan build-tsan

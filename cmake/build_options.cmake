@@ -20,6 +20,9 @@ if(MOLD_PROGRAM)
   add_link_options(-fuse-ld=mold)
 endif()
 
+# Link-time optimization takes minutes of CPU time, so only the programs in profile_guidance.cmake use it.
+add_link_options(-fno-lto)
+
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # It needs no newer processor. With the default tuning, GCC clears each message and operation with `rep stos`.
   add_compile_options(-mtune=skylake)
