@@ -18,6 +18,8 @@ constexpr Duration kHomeTargetQueueDelay = milliseconds(400);
 constexpr Duration kToleratedQueueDelayStep = milliseconds(25);
 constexpr Duration kMaxToleratedQueueDelay = milliseconds(1000);
 constexpr Duration kFlushSlack = milliseconds(15);
+// The entries of a whole window of small epochs would take megabytes for each shard of a hung follower.
+constexpr size_t kMaxSilentEpochCount = 4096;
 constexpr Duration kCapacityPollInterval = milliseconds(2);
 
 }  // namespace
@@ -105,6 +107,7 @@ size_t FollowerLink::get_window_bytes() const {
 }
 
 bool FollowerLink::is_window_open() const {
+  if (in_flight_.size() >= kMaxSilentEpochCount && !has_recent_contact()) return false;
   return in_flight_bytes_ < get_window_bytes() && !status_.is_congested && !needs_snapshot_;
 }
 

@@ -45,7 +45,8 @@ void DiskSpaceMonitor::measure_space() {
   runtime_.get_worker(0).post_task(
       [usable_bytes, store_bytes = storage.get_largest_store_bytes()](Worker& worker) {
         worker.record_disk_usage(usable_bytes, store_bytes);
-      });
+      },
+      TaskKind::kDiskUsage);
   const DiskSpace space = volume.space;
   if (space_.exchange(space) == space) return;
   log_event(describe_space(space), {{"available_bytes", volume.available_bytes},

@@ -65,11 +65,14 @@ template <typename Result>
 std::vector<Result> query_workers(std::span<const std::unique_ptr<WorkerDriver>> workers, Time deadline,
                                   const std::atomic<NodeState>& state,
                                   const std::function<Result(const Worker&)>& query) {
+  // A later query may destroy the task of a stalled worker, which must not break the promise.
+  std::vector<std::shared_ptr<std::promise<Result>>> promises;
   std::vector<std::future<Result>> futures;
   for (const auto& driver : workers) {
-    auto promise = std::make_shared<std::promise<Result>>();
+    const auto promise = promises.emplace_back(std::make_shared<std::promise<Result>>());
     futures.push_back(promise->get_future());
-    driver->post_task([promise, query](Worker& worker) { promise->set_value(query(worker)); });
+    driver->post_task([promise, query](Worker& worker) { promise->set_value(query(worker)); },
+                      TaskKind::kQuery);
   }
   std::vector<Result> results;
   for (std::future<Result>& future : futures) {
@@ -352,9 +355,9 @@ void NodeRuntime::record_new_session(NodeId peer) {
 
 void NodeRuntime::update_links(std::span<const LinkState> links, const ClusterClock& clock) {
   for (const auto& driver : workers_) {
-    driver->post_task([links = std::vector(links.begin(), links.end()), clock](Worker& worker) {
-      worker.set_links(links, clock);
-    });
+    driver->post_task([links = std::vector(links.begin(), links.end()),
+                       clock](Worker& worker) { worker.set_links(links, clock); },
+                      TaskKind::kLinks);
   }
 }
 

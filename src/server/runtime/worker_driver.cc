@@ -101,15 +101,15 @@ void WorkerDriver::post_input(const auto& add_input) {
 
 void WorkerDriver::post_packets(SharedPacketBatch batch) {
   PacketBacklog& backlog = batch->is_deferrable ? deferrable_backlog_ : packet_backlog_;
-  post_input([&](Inputs& /*inputs*/) { backlog.add_batch(std::move(batch), read_monotonic_clock()); });
+  post_input([&](WorkerInputs& /*inputs*/) { backlog.add_batch(std::move(batch), read_monotonic_clock()); });
 }
 
 void WorkerDriver::post_sends(SendBatch batch) {
-  post_input([&](Inputs& inputs) { inputs.send_batches.push_back(std::move(batch)); });
+  post_input([&](WorkerInputs& inputs) { inputs.add_sends(std::move(batch)); });
 }
 
-void WorkerDriver::post_task(Task task) {
-  post_input([&](Inputs& inputs) { inputs.tasks.push_back(std::move(task)); });
+void WorkerDriver::post_task(Task task, TaskKind kind) {
+  post_input([&](WorkerInputs& inputs) { inputs.add_task(kind, std::move(task)); });
 }
 
 void WorkerDriver::post_replica(StoredReplica replica) {
@@ -161,7 +161,7 @@ void WorkerDriver::apply_inputs(Worker& worker) {
   for (SendBatch& batch : inputs_.send_batches) submit_sends(worker, std::exchange(batch, {}));
   inputs_.send_batches.clear();
   // A task sees the effects of all inputs that were posted before it.
-  for (const Task& task : inputs_.tasks) task(worker);
+  for (const WorkerInputs::QueuedTask& queued : inputs_.tasks) queued.task(worker);
   inputs_.tasks.clear();
 }
 

@@ -14,7 +14,7 @@
 #include "server/runtime/frame_scheduler.h"
 #include "server/runtime/packet_backlog.h"
 #include "server/runtime/queued_result_limit.h"
-#include "server/runtime/send_batch.h"
+#include "server/runtime/worker_inputs.h"
 #include "storage/node_storage.h"
 
 namespace tideline {
@@ -36,7 +36,7 @@ class WorkerOutputSink {
 // The post methods are thread-safe. Any thread may call the others, one at a time.
 class WorkerDriver final : private WorkerHost {
  public:
-  using Task = std::function<void(Worker&)>;
+  using Task = WorkerInputs::Task;
 
   // `wake_worker` is called after the first post since an iteration, and must cause a run_iteration. The
   // deferrable batches and the others each get a copy of `packet_backlog`.
@@ -53,17 +53,12 @@ class WorkerDriver final : private WorkerHost {
 
   void post_packets(SharedPacketBatch batch);
   void post_sends(SendBatch batch);
-  void post_task(Task task);
+  void post_task(Task task, TaskKind kind = TaskKind::kUnique);
   // Posts Worker::add_replica.
   void post_replica(StoredReplica replica);
 
  private:
-  struct Inputs {
-    std::vector<Task> tasks;
-    std::vector<SendBatch> send_batches;
-  };
-
-  // Calls `add_input` with the pending Inputs.
+  // Calls `add_input` with the pending WorkerInputs.
   void post_input(const auto& add_input);
   // Returns false if it has left packets for the next iteration.
   bool take_inputs();
@@ -88,7 +83,7 @@ class WorkerDriver final : private WorkerHost {
   QueuedResultLimit& result_limit_;
   const std::function<void()> wake_worker_;
   std::mutex inputs_mutex_;
-  Inputs pending_inputs_;
+  WorkerInputs pending_inputs_;
   // wake_worker_ has been called since the inputs were last taken.
   bool is_woken_ = false;
   PacketBacklog deferrable_backlog_;
@@ -98,7 +93,7 @@ class WorkerDriver final : private WorkerHost {
 
   WorkerConfig config_;
   NodeStorage* storage_ = nullptr;
-  Inputs inputs_;
+  WorkerInputs inputs_;
   std::vector<SharedPacketBatch> packet_batches_;
   std::vector<OutgoingFrame> peer_packets_;
   StatePacket state_packet_;
