@@ -2,6 +2,7 @@
 #include "server/runtime/packet_backlog.h"
 
 #include "protocol/messages/commit.h"
+#include "protocol/messages/status.h"
 #include "server/runtime/node_runtime.h"
 #include "server/test_client.h"
 
@@ -113,6 +114,20 @@ TEST(PacketBacklogTest, StalledWorkerGetsItsOwnLocalMessagesOnceAndInOrder) {
       {kLocalNode, make_submit(0, "d")}};
   EXPECT_EQ(take_packets(backlog, 0), expected_packets);
   EXPECT_EQ(take_packets(backlog, 0), Packets());
+}
+
+TEST(PacketBacklogTest, LocalHeartbeatsOfALongStallStayWithinTheLimit) {
+  PacketBacklog backlog = make_backlog();
+  ByteBuffer heartbeat;
+  append_delimited(heartbeat, Envelope{get_message_type<LeaderStatus>()}, LeaderStatus());
+  for (int count = 0; count < 100'000; ++count) {
+    backlog.add_batch(make_local_batch({{.receiver = kLocalNode, .body = std::string(heartbeat.get_view())}}),
+                      Time(milliseconds(50) * count));
+  }
+  size_t byte_count = 0;
+  for (const auto& [sender, packet] : take_packets(backlog, 0)) byte_count += packet.size();
+  EXPECT_GT(byte_count, 0U);
+  EXPECT_LT(byte_count, kLimitBytes);
 }
 
 TEST(PacketBacklogTest, NodeFreesABatchThatItsWorkerNeverReads) {

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/messages/durability.h"
+#include "protocol/messages/status.h"
 
 namespace tideline {
 namespace {
@@ -16,6 +18,15 @@ size_t get_memory_bytes(const PacketBatch& batch) {
   for (const IncomingFrame& frame : batch.frames) byte_count += frame.bytes.capacity();
   for (const OutgoingFrame& frame : batch.local_frames) byte_count += frame.get_size();
   return byte_count;
+}
+
+// The heartbeats in the batches that have not expired repeat the state that these messages carry.
+bool is_repeated_by_heartbeats(const Envelope& envelope) {
+  return envelope.type == get_message_type<LeaderStatus>() ||
+         envelope.type == get_message_type<Publications>() ||
+         envelope.type == get_message_type<PublicationDemand>() ||
+         envelope.type == get_message_type<HotPartitionList>() ||
+         envelope.type == get_message_type<DiskStatus>() || envelope.type == get_message_type<PieceLimit>();
 }
 
 }  // namespace
@@ -66,7 +77,8 @@ void PacketBacklog::copy_local_messages(const ReceivedPacket& packet) {
     std::string_view message;
     Envelope envelope;
     TIDELINE_CHECK(messages.read(message) && Decoder(message).read(envelope));
-    if (is_for_worker_(envelope)) local_frame_.body += encode(message);
+    if (is_for_worker_(envelope) && !is_repeated_by_heartbeats(envelope))
+      local_frame_.body += encode(message);
   }
 }
 

@@ -15,13 +15,21 @@ namespace tideline {
 
 // While the backlog exceeds its limit, a batch expires after Timeouts::worker_stall. So a
 // burst costs a worker nothing unless its peers already regard it as failed. An expired batch from peers is
-// lost, which ports/network.h allows. Messages between the workers of a node are never lost.
+// lost, which ports/network.h allows. Messages between the workers of a node are lost only if later
+// heartbeats repeat them.
 // Reads no clock, and is not thread-safe.
 class PacketBacklog {
  public:
   using EnvelopeFilter = std::function<bool(const Envelope&)>;
 
   PacketBacklog(size_t limit_bytes, const Timeouts& timeouts, EnvelopeFilter is_for_worker);
+
+  // Returns a copy with half of the limit.
+  PacketBacklog make_half_backlog() const {
+    PacketBacklog backlog = *this;
+    backlog.limit_bytes_ /= 2;
+    return backlog;
+  }
 
   void add_batch(SharedPacketBatch batch, Time now);
   // Moves the oldest batches to the end of `batches`, in the order of each sender, until their memory reaches

@@ -76,7 +76,7 @@ WorkerDriver::WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, Queued
     : sink_(sink),
       result_limit_(result_limit),
       wake_worker_(std::move(wake_worker)),
-      deferrable_backlog_(packet_backlog),
+      deferrable_backlog_(packet_backlog.make_half_backlog()),
       packet_backlog_(std::move(packet_backlog)),
       answer_batches_(frontend_count) {}
 

@@ -39,7 +39,7 @@ class WorkerDriver final : private WorkerHost {
   using Task = WorkerInputs::Task;
 
   // `wake_worker` is called after the first post since an iteration, and must cause a run_iteration. The
-  // deferrable batches and the others each get a copy of `packet_backlog`.
+  // deferrable batches contain no epochs, so their copy of `packet_backlog` has half of its limit.
   WorkerDriver(size_t frontend_count, WorkerOutputSink& sink, QueuedResultLimit& result_limit,
                PacketBacklog packet_backlog, std::function<void()> wake_worker);
   ~WorkerDriver() override { destroy_worker(); }
