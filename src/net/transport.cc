@@ -90,6 +90,7 @@ class UdpTransport final : public Transport {
     }
     poller_.wake_thread();
     stop_condition_.notify_all();
+    resume_condition_.notify_one();
   }
 
   absl::Status start_threads() {
@@ -109,9 +110,24 @@ class UdpTransport final : public Transport {
   }
 
   void flush_frames() override {
-    const std::unique_lock lock(socket_mutex_, std::try_to_lock);
-    // The next poll is soon, so the thread need not learn of the deadline.
-    if (lock.owns_lock()) send_frames();
+    is_flush_requested_ = true;
+    run_requested_flush();
+  }
+
+  void poll_socket(Time suspension_end) override {
+    if (const std::unique_lock lock(socket_mutex_, std::try_to_lock); lock.owns_lock()) {
+      receive_datagrams();
+      // Polls without flushes must not stop the acknowledgements and the timers.
+      if (std::exchange(has_sent_since_poll_, false)) suspension_end_ = suspension_end;
+      if (const Time now = read_monotonic_clock(); now >= synchronization_time_) synchronize_state(now);
+    }
+    run_requested_flush();
+  }
+
+  void resume_polling() override {
+    if (suspension_end_.exchange(Time()) == Time()) return;
+    const std::lock_guard lock(mutex_);
+    resume_condition_.notify_one();
   }
 
   absl::Status reload_certificates(const TlsFiles& files) override {
@@ -198,21 +214,19 @@ class UdpTransport final : public Transport {
   void run_socket_loop() {
     set_time_slice(kIoTimeSlice);
     std::unique_lock lock(socket_mutex_);
-    for (Time synchronization_time;;) {
+    while (true) {
       const Time start = read_monotonic_clock();
       bool had_events = receive_datagrams();
       had_events |= thread_state_.exchange(ThreadState::kRunning) == ThreadState::kSignaled;
       const Time deadline = send_frames();
       const Time now = read_monotonic_clock();
       const bool is_busy = poller_.is_busy() && (had_events || deadline < now + kTransportBatchPeriod);
-      if (!is_busy || now >= synchronization_time) {
-        if (!synchronize_state()) return;
-        synchronization_time = now + kSynchronizationInterval;
-      }
+      if ((!is_busy || now >= synchronization_time_) && !synchronize_state(now)) return;
       ThreadState expected = ThreadState::kRunning;
       if (is_busy) {
         lock.unlock();
         std::this_thread::sleep_until(options_.get_next_poll_time(start));
+        wait_while_suspended();
         lock.lock();
       } else if (thread_state_.compare_exchange_strong(expected, ThreadState::kWaiting)) {
         poller_.wait_until(deadline);
@@ -220,14 +234,34 @@ class UdpTransport final : public Transport {
     }
   }
 
+  void wait_while_suspended() {
+    if (read_monotonic_clock() >= suspension_end_.load()) return;
+    std::unique_lock lock(mutex_);
+    for (Time end = suspension_end_; !is_stopping_ && read_monotonic_clock() < end; end = suspension_end_)
+      resume_condition_.wait_until(lock, end);
+  }
+
+  // If another thread holds socket_mutex_, that thread serves the request after it has unlocked.
+  void run_requested_flush() {
+    while (is_flush_requested_) {
+      const std::unique_lock lock(socket_mutex_, std::try_to_lock);
+      if (!lock.owns_lock()) return;
+      // The next poll is soon, so the thread need not learn of the deadline.
+      send_frames();
+    }
+  }
+
   // Returns when there is next something to send.
   Time send_frames() {
+    is_flush_requested_ = false;
+    has_sent_since_poll_ = true;
     const Time collection_time = collect_frames_(collected_frames_);
     return std::min(collection_time, write_datagrams(read_monotonic_clock()));
   }
 
   // Publishes the statistics and adopts the resolver's addresses. Returns false if the transport is stopping.
-  bool synchronize_state() {
+  bool synchronize_state(Time now) {
+    synchronization_time_ = now + kSynchronizationInterval;
     const std::lock_guard lock(mutex_);
     for (size_t peer = 0; peer < links_.size(); ++peer) {
       if (links_[peer]) statistics_[peer] = links_[peer]->get_statistics();
@@ -315,6 +349,9 @@ class UdpTransport final : public Transport {
   Poller poller_{kTransportBatchPeriod};
   std::atomic<ThreadState> thread_state_ = ThreadState::kRunning;
   std::atomic<bool> has_update_ = false;
+  std::atomic<bool> is_flush_requested_ = false;
+  // Until then, the socket thread leaves the socket to the callers of poll_socket.
+  std::atomic<Time> suspension_end_;
 
   // Guards the members up to the next blank line. The socket thread releases it only while it sleeps until a
   // poll. links_ is indexed by NodeId, and null for this node.
@@ -328,11 +365,14 @@ class UdpTransport final : public Transport {
   std::vector<OutgoingFrame> collected_frames_;
   std::vector<IncomingFrame> received_frames_;
   Time arrival_time_ = read_monotonic_clock();
+  Time synchronization_time_;
+  bool has_sent_since_poll_ = false;
   LogThrottle unknown_sender_log_;
 
   // Guards the members from here to the threads.
   mutable std::mutex mutex_;
   std::condition_variable stop_condition_;
+  std::condition_variable resume_condition_;
   std::vector<SocketAddress> addresses_;
   std::vector<PeerStatistics> statistics_;
   std::optional<ClusterUpdate> update_;

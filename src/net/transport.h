@@ -122,12 +122,12 @@ struct PeerStatistics {
   std::string refusal_cause;
 };
 
-// All methods are thread-safe, and all but flush_frames, update_cluster and reload_certificates may be called
+// All methods are thread-safe, and wake_thread and get_statistics may be called
 // from the callbacks. The destructor stops the transport's thread, so neither function of create_transport is
 // called after it returns.
 class Transport {
  public:
-  // Runs on the transport's only thread and must not block. It may move from the frames.
+  // Runs on the transport's thread or in poll_socket, and must not block. It may move from the frames.
   using FrameHandler = std::function<void(std::vector<IncomingFrame>& frames)>;
 
   // Runs before the transport sends, on its thread or in flush_frames, but never together with another call
@@ -146,6 +146,12 @@ class Transport {
   // If the busy thread is sleeping until its next poll, calls the FrameSource and sends the frames on the
   // calling thread. It never waits for the transport's thread, and does not replace wake_thread.
   virtual void flush_frames() = 0;
+  // Under the same condition, reads the socket and calls the FrameHandler on the calling thread. While
+  // calls of this and of flush_frames alternate, the transport's thread sleeps until the last
+  // `suspension_end`, and wake_thread has no effect.
+  virtual void poll_socket(Time suspension_end) = 0;
+  // Ends that sleep. It makes a system call only after a poll_socket.
+  virtual void resume_polling() = 0;
   // Replaces TransportOptions::nodes, of which `nodes` keeps all ids and names, and the active version. Later
   // frames may be for the new nodes. It resolves their host names, so the callbacks must not call it.
   virtual void update_cluster(std::vector<TransportNode> nodes, ClusterVersion active_version) = 0;

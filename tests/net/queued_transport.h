@@ -28,6 +28,8 @@ class QueuedTransport {
     transport_->wake_thread();
   }
   void flush_frames() { transport_->flush_frames(); }
+  void poll_socket(Time suspension_end) { transport_->poll_socket(suspension_end); }
+  void resume_polling() { transport_->resume_polling(); }
   std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
 
  private:

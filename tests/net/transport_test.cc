@@ -106,30 +106,74 @@ TEST_F(TransportTest, DeliversFramesOfAllSizesInEachLane) {
   EXPECT_GT(transports_[0]->get_statistics()[1].received_bytes, 60'000'000);
 }
 
-TEST_F(TransportTest, FlushSendsFramesWhileTheBusyThreadSleeps) {
-  configure_nodes(2);
-  start_node(1);
-  // Once armed, node 0's thread stays between two polls until the test releases it.
-  std::atomic<bool> is_armed = false;
-  std::atomic<bool> is_sleeping = false;
-  options_.get_next_poll_time = [&](Time now) {
-    while (is_armed) {
-      is_sleeping = true;
-      std::this_thread::sleep_for(1ms);
-    }
-    return now;
-  };
-  start_node(0);
-  exchange_frames(Lane::kControl, {10});
-  is_armed = true;
-  std::vector<OutgoingFrame> frames;
-  while (!is_sleeping) transports_[0]->send_frames(frames);
-  frames.push_back({.receiver = 1, .body = "flushed"});
-  transports_[0]->send_frames(frames);
+// The busy thread of node 0 stays between two polls until the test clears is_blocked_.
+class BusyTransportTest : public TransportTest {
+ protected:
+  void SetUp() override {
+    configure_nodes(2);
+    start_node(1);
+    options_.get_next_poll_time = [this](Time now) {
+      while (is_blocked_) {
+        is_sleeping_ = true;
+        std::this_thread::sleep_for(1ms);
+      }
+      return now;
+    };
+    start_node(0);
+    exchange_frames(Lane::kControl, {10});
+    is_blocked_ = true;
+    for (std::vector<OutgoingFrame> frames; !is_sleeping_;) transports_[0]->send_frames(frames);
+  }
+  void TearDown() override {
+    is_blocked_ = false;
+    transports_[0].reset();
+  }
+
+  void send_frame(NodeId sender, std::string body) {
+    std::vector<OutgoingFrame> frames;
+    frames.push_back({.receiver = static_cast<NodeId>(1 - sender), .body = std::move(body)});
+    transports_[sender]->send_frames(frames);
+  }
+  bool has_received_frames() {
+    const std::lock_guard lock(mutex_);
+    return !received_[{1, 0, Lane::kControl}].empty();
+  }
+
+  std::atomic<bool> is_blocked_ = false;
+  std::atomic<bool> is_sleeping_ = false;
+};
+
+TEST_F(BusyTransportTest, FlushSendsFramesWhileTheThreadSleeps) {
+  send_frame(0, "flushed");
   transports_[0]->flush_frames();
   expect_frames(0, 1, Lane::kControl, {"flushed"});
-  is_armed = false;
-  transports_[0].reset();
+}
+
+TEST_F(BusyTransportTest, PollReceivesFramesAndSuspendsTheThreadUntilItIsResumed) {
+  send_frame(1, "polled");
+  ASSERT_TRUE(wait_until([&] {
+    transports_[0]->poll_socket(read_monotonic_clock() + 1h);
+    return has_received_frames();
+  }));
+  expect_frames(1, 0, Lane::kControl, {"polled"});
+  is_blocked_ = false;
+  send_frame(1, "resumed");
+  std::this_thread::sleep_for(50ms);
+  EXPECT_FALSE(has_received_frames());
+  transports_[0]->resume_polling();
+  expect_frames(1, 0, Lane::kControl, {"resumed"});
+}
+
+TEST_F(BusyTransportTest, SuspensionExpiresAndPollsWithoutFlushesDoNotExtendIt) {
+  transports_[0]->poll_socket(read_monotonic_clock() + 20ms);
+  transports_[0]->poll_socket(read_monotonic_clock() + 1h);
+  is_blocked_ = false;
+  send_frame(0, "sent");
+  expect_frames(0, 1, Lane::kControl, {"sent"});
+}
+
+TEST_F(BusyTransportTest, DestructorEndsASuspension) {
+  transports_[0]->poll_socket(read_monotonic_clock() + 1h);
 }
 
 TEST_F(TransportTest, DeliversLargestDatagrams) {

@@ -15,8 +15,8 @@ class TickClockTest : public testing::Test {
   // Runs both workers at every tick for a second, for `percent` of each period.
   void run_ticks(int percent) {
     for (const Time end = now_ + 1s; now_ < end;) {
-      const Time tick = clock_.join_next_tick(now_);
-      ASSERT_EQ(clock_.join_next_tick(now_), tick);
+      const Time tick = clock_.join_next_tick(now_).time;
+      ASSERT_EQ(clock_.join_next_tick(now_).time, tick);
       now_ = tick + clock_.get_period() * percent / 100;
       for (int worker = 0; worker < 2; ++worker) clock_.finish_iteration(tick, tick, now_);
     }
@@ -27,18 +27,29 @@ class TickClockTest : public testing::Test {
 };
 
 TEST_F(TickClockTest, InputsAreReadShortlyBeforeEachTick) {
-  const Time tick = clock_.join_next_tick(kStartTime);
+  const Time tick = clock_.join_next_tick(kStartTime).time;
   const Time input_time = clock_.get_next_input_time(kStartTime + 1us);
   EXPECT_GT(input_time, tick - kPeriod / 2);
   EXPECT_LT(input_time, tick);
   EXPECT_EQ(clock_.get_next_input_time(input_time), input_time + kPeriod);
   // A late wake-up does not move the ticks.
-  EXPECT_EQ(clock_.join_next_tick(tick + 100us), tick + kPeriod);
+  EXPECT_EQ(clock_.join_next_tick(tick + 100us).time, tick + kPeriod);
+}
+
+TEST_F(TickClockTest, FirstThreadOfATickPollsBeforeTheOthersWake) {
+  const TickClock::Tick first = clock_.join_next_tick(kStartTime);
+  const TickClock::Tick second = clock_.join_next_tick(kStartTime);
+  EXPECT_EQ(first.wakeup_time, first.time);
+  EXPECT_GT(second.wakeup_time, first.time);
+  EXPECT_GT(clock_.try_start_poll(/*is_in_tick=*/true, first.wakeup_time), first.time + 2 * kPeriod);
+  EXPECT_FALSE(clock_.try_start_poll(/*is_in_tick=*/true, second.wakeup_time));
+  EXPECT_FALSE(clock_.try_start_poll(/*is_in_tick=*/false, first.time + kPeriod - 1us));
+  EXPECT_TRUE(clock_.try_start_poll(/*is_in_tick=*/false, first.time + kPeriod));
 }
 
 TEST_F(TickClockTest, OnlyTheLastThreadOfATickFlushes) {
-  const Time tick = clock_.join_next_tick(kStartTime);
-  ASSERT_EQ(clock_.join_next_tick(kStartTime + 100us), tick);
+  const Time tick = clock_.join_next_tick(kStartTime).time;
+  ASSERT_EQ(clock_.join_next_tick(kStartTime + 100us).time, tick);
   EXPECT_FALSE(clock_.finish_iteration(tick, tick, tick + 100us).is_due);
   const TickClock::Flush flush = clock_.finish_iteration(tick, tick, tick + 200us);
   EXPECT_TRUE(flush.is_due);
@@ -47,10 +58,10 @@ TEST_F(TickClockTest, OnlyTheLastThreadOfATickFlushes) {
 }
 
 TEST_F(TickClockTest, LaterTicksDoNotWaitForASlowThread) {
-  const Time first_tick = clock_.join_next_tick(kStartTime);
+  const Time first_tick = clock_.join_next_tick(kStartTime).time;
   clock_.join_next_tick(kStartTime);
   EXPECT_FALSE(clock_.finish_iteration(first_tick, first_tick, first_tick + 100us).is_due);
-  const Time second_tick = clock_.join_next_tick(first_tick + 100us);
+  const Time second_tick = clock_.join_next_tick(first_tick + 100us).time;
   EXPECT_TRUE(clock_.finish_iteration(second_tick, second_tick, second_tick + 100us).is_due);
 }
 

@@ -65,6 +65,7 @@ class WorkerPoolTest : public testing::Test, private PooledWorkers {
   }
 
   std::array<TestWorker, kWorkerCount> workers_;
+  std::atomic<bool> is_polling_suspended_ = false;
 
  private:
   Time run_iteration(size_t worker_index) override {
@@ -79,6 +80,8 @@ class WorkerPoolTest : public testing::Test, private PooledWorkers {
     if (worker.iteration_count < worker.backlog_end) return Time::min();
     return read_monotonic_clock() + worker.timer_interval.load();
   }
+  void poll_socket(Time /*suspension_end*/) override { is_polling_suspended_ = true; }
+  void resume_polling() override { is_polling_suspended_ = false; }
   void flush_log(Time /*next_deadline*/) override {}
   void flush_packets(bool /*may_send*/) override {}
 
@@ -108,6 +111,14 @@ TEST_F(WorkerPoolTest, WorkerWithABacklogDoesNotWaitForTicks) {
   workers_[0].backlog_end = kIterationCount;
   post_task(0, [] {});
   EXPECT_TRUE(wait_until([&] { return workers_[0].iteration_count >= kIterationCount; }));
+}
+
+TEST_F(WorkerPoolTest, BusyThreadsPollTheSocketUntilAllAreIdle) {
+  workers_[0].backlog_end = SIZE_MAX;
+  post_task(0, [] {});
+  EXPECT_TRUE(wait_until([&] { return is_polling_suspended_.load(); }));
+  workers_[0].backlog_end = 0;
+  EXPECT_TRUE(wait_until([&] { return !is_polling_suspended_; }));
 }
 
 TEST_F(WorkerPoolTest, TwoBusyWorkersDivideTheCoresAndOneThreadHasAll) {

@@ -114,6 +114,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
     route_packets(batch, std::nullopt);
   }
   Time run_iteration(size_t worker_index) override { return workers_[worker_index]->run_iteration(); }
+  void poll_socket(Time suspension_end) override { exchange_->poll_socket(suspension_end); }
+  void resume_polling() override { exchange_->resume_polling(); }
   void flush_log(Time next_deadline) override { storage_->request_log_sync(next_deadline); }
   void flush_packets(bool may_send) override { exchange_->flush_packets(may_send); }
 

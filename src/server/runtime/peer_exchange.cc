@@ -93,11 +93,16 @@ void PeerExchange::send_packets(std::vector<OutgoingFrame>& packets, StatePacket
 
 void PeerExchange::flush_packets(bool may_send) {
   std::unique_lock lock(inputs_mutex_);
-  if (pending_packets_.empty() && pending_states_.empty()) return;
+  const bool has_packets = !pending_packets_.empty() || !pending_states_.empty();
   Transport& transport = *transport_;
   lock.unlock();
-  transport.wake_thread();
+  if (has_packets) transport.wake_thread();
   if (may_send) transport.flush_frames();
+}
+
+Transport& PeerExchange::get_transport() {
+  const std::lock_guard lock(inputs_mutex_);
+  return *transport_;
 }
 
 void PeerExchange::send_load_report(NodeId receiver, std::string_view bytes) {

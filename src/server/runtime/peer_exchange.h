@@ -57,9 +57,11 @@ class PeerExchange final : private SessionHost {
   void send_load_report(NodeId receiver, std::string_view bytes);
   // Returns the reports that have arrived since the last call.
   std::vector<std::string> take_load_reports();
-  // Sends the waiting packets from the transport's thread, or from the calling one if `may_send` and that is
-  // sooner.
+  // Has the waiting packets sent: at once if `may_send`, and otherwise with the transport's next frames.
   void flush_packets(bool may_send);
+  // See Transport. Both may be called from the listener's start_workers on.
+  void poll_socket(Time suspension_end) { get_transport().poll_socket(suspension_end); }
+  void resume_polling() { get_transport().resume_polling(); }
   // Returns how far the wall clock was ahead of the cluster time at the last comparison, or behind it if
   // negative.
   Duration get_clock_error() const;
@@ -71,6 +73,8 @@ class PeerExchange final : private SessionHost {
   std::vector<PeerStatistics> get_statistics() const { return transport_->get_statistics(); }
 
  private:
+  // Waits for start_exchange to return.
+  Transport& get_transport();
   Time collect_frames(std::vector<OutgoingFrame>& frames);
   Time run_sessions(std::vector<OutgoingFrame>& frames);
   void receive_frames(std::vector<IncomingFrame>& frames);

@@ -9,8 +9,12 @@ namespace {
 
 // The utilization of the workers above which the period grows, with its square.
 constexpr double kMaxUtilizationAtMinPeriod = 0.4;
-// The part of a period before a tick in which the front end and the transport read their sockets.
+// The part of a period before a tick in which the other threads read their sockets.
 constexpr double kInputLead = 1.0 / 3;
+// The part of a period that a worker thread needs to read and route the peers' packets.
+constexpr double kPollDuration = 1.0 / 10;
+// The transport's thread takes the socket back when a poll is this late, as during a long iteration.
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(4);
 constexpr double kMaxNodeCountAtMinPeriod = 5;
 
 Duration scale_duration(Duration duration, double factor) {
@@ -40,11 +44,18 @@ Time TickClock::get_next_input_time(Time now) {
   return input_time > now ? input_time : input_time + period_;
 }
 
-Time TickClock::join_next_tick(Time now) {
+TickClock::Tick TickClock::join_next_tick(Time now) {
   const std::lock_guard lock(mutex_);
   advance_to(now);
-  ++waiting_count_;
-  return next_tick_;
+  return {next_tick_, next_tick_ + scale_duration(period_, waiting_count_++ == 0 ? 0 : kPollDuration)};
+}
+
+std::optional<Time> TickClock::try_start_poll(bool is_in_tick, Time now) {
+  const std::lock_guard lock(mutex_);
+  // A thread without spare time misses the ticks, and polls only if no other does.
+  if (now < last_poll_time_ + (is_in_tick ? period_ / 2 : period_)) return std::nullopt;
+  last_poll_time_ = now;
+  return now + period_ + kMaxPollDelay;
 }
 
 TickClock::Flush TickClock::finish_iteration(std::optional<Time> tick, Time start, Time end) {

@@ -1,9 +1,10 @@
 // The ticks at which the busy threads of one node iterate.
 //
 // A transaction crosses threads about ten times. With a timer of its own, each thread would add half a period
-// at each crossing. On a common clock, the front end and the transport read their sockets shortly before a
-// tick, the workers run at the tick, and the last of them flushes the frames and the log of all. No thread
-// has to wake another, except the log's. journal/decisions/threading.md has the measurements.
+// at each crossing. On a common clock, the front end reads its sockets shortly before a tick. At the tick,
+// the first worker thread reads the peers' socket, the workers run, and the last thread flushes the frames
+// and the log of all. No thread has to wake another, except the log's. journal/decisions/threading.md and
+// hand-overs.md have the measurements.
 #pragma once
 
 #include <mutex>
@@ -23,6 +24,12 @@ class TickClock {
   // The utilization is measured over at least this long.
   static constexpr Duration kUtilizationWindow = std::chrono::milliseconds(20);
 
+  struct Tick {
+    Time time;
+    // Later than `time` for all threads but the first, which reads the peers' socket meanwhile.
+    Time wakeup_time;
+  };
+
   // What a worker thread has to do after an iteration.
   struct Flush {
     // The thread starts the log's sync and sends the frames, for all workers.
@@ -41,9 +48,12 @@ class TickClock {
   Duration get_period() const;
   // Returns the next time after `now` at which a thread should read its sockets for the workers.
   Time get_next_input_time(Time now);
-  // Returns the next tick after `now`. The calling worker thread must iterate then, and pass the tick to
-  // finish_iteration.
-  Time join_next_tick(Time now);
+  // Returns the next tick after `now`. The calling worker thread must iterate at its wakeup_time, and pass
+  // its time to finish_iteration.
+  Tick join_next_tick(Time now);
+  // If the calling worker thread should read the peers' socket before its iteration, returns the time until
+  // which the transport's thread may leave that to the workers.
+  std::optional<Time> try_start_poll(bool is_in_tick, Time now);
   // Reports a worker thread's iteration from `start` to `end`. `tick` is absent unless it started at a joined
   // tick.
   Flush finish_iteration(std::optional<Time> tick, Time start, Time end);
@@ -65,6 +75,7 @@ class TickClock {
   size_t waiting_count_ = 0;
   // Limits the flushes of iterations outside the ticks.
   IterationPacer flush_pacer_;
+  Time last_poll_time_;
   Time window_start_;
   Duration window_busy_time_{0};
 };

@@ -67,12 +67,14 @@ void WorkerPool::run_loop(size_t thread_index) {
   for (bool is_last_round = false; !is_last_round;) {
     std::optional<Time> tick;
     if (const Time now = read_monotonic_clock(); !has_backlog && now < pacer.get_next_start()) {
-      tick = tick_clock_.join_next_tick(now);
-      std::this_thread::sleep_until(*tick);
+      const TickClock::Tick next_tick = tick_clock_.join_next_tick(now);
+      tick = next_tick.time;
+      std::this_thread::sleep_until(next_tick.wakeup_time);
     }
     const Duration period = tick_clock_.get_period();
+    // The transport's thread reads the socket for a thread that is woken by each input.
+    if (tick || !wait_for_input(thread_index, period)) poll_socket(tick.has_value());
     Lock lock(mutex_);
-    if (!tick) wait_for_input(thread_index, period, lock);
     const Time start = read_monotonic_clock();
     update_assignment(start);
     threads_[thread_index].is_signaled = false;
@@ -93,14 +95,29 @@ void WorkerPool::run_loop(size_t thread_index) {
   }
 }
 
-void WorkerPool::wait_for_input(size_t thread_index, Duration period, Lock& lock) {
+bool WorkerPool::wait_for_input(size_t thread_index, Duration period) {
+  Lock lock(mutex_);
   const bool checks_stalls =
       thread_index <= assignment_.get_thread_count() && !assignment_.has_workers(thread_index);
   const Time now = read_monotonic_clock();
   const Time deadline = std::min(now + (checks_stalls ? kStallCheckInterval : kMaxWait),
                                  get_first_deadline(thread_index, period));
   ThreadState& thread = threads_[thread_index];
-  if (deadline > now) thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
+  if (deadline <= now || thread.is_signaled) return false;
+  if (++idle_thread_count_ == threads_.size()) {
+    lock.unlock();
+    workers_.resume_polling();
+    lock.lock();
+  }
+  thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
+  --idle_thread_count_;
+  return true;
+}
+
+void WorkerPool::poll_socket(bool is_in_tick) {
+  if (const std::optional<Time> suspension_end =
+          tick_clock_.try_start_poll(is_in_tick, read_monotonic_clock()))
+    workers_.poll_socket(*suspension_end);
 }
 
 Time WorkerPool::get_first_deadline(size_t thread_index, Duration period) const {
@@ -169,11 +186,9 @@ void WorkerPool::signal_thread(size_t thread_index) {
 }
 
 void WorkerPool::flush_outputs(std::optional<Time> tick, Time start) {
-  const Time end = read_monotonic_clock();
-  const TickClock::Flush flush = tick_clock_.finish_iteration(tick, start, end);
+  const TickClock::Flush flush = tick_clock_.finish_iteration(tick, start, read_monotonic_clock());
   if (flush.is_due) workers_.flush_log(flush.next_deadline);
-  // A thread without spare time leaves the sending to the transport's thread.
-  workers_.flush_packets(flush.is_due && end - start < tick_clock_.get_period() * 3 / 4);
+  workers_.flush_packets(flush.is_due);
 }
 
 }  // namespace tideline

@@ -21,9 +21,12 @@ class PooledWorkers {
   // Runs one iteration, and returns the deadline of the next. Time::min() starts it without waiting for a
   // tick. The first call for each worker has a thread of its own.
   virtual Time run_iteration(size_t worker_index) = 0;
+  // Posts the packets that wait in the socket. See Transport for both methods.
+  virtual void poll_socket(Time suspension_end) = 0;
+  virtual void resume_polling() = 0;
   // Starts the sync of all workers' log batches. See TickClock::Flush.
   virtual void flush_log(Time next_deadline) = 0;
-  // Has all workers' packets sent: by the calling thread if `may_send` and the transport's would be later.
+  // See PeerExchange::flush_packets.
   virtual void flush_packets(bool may_send) = 0;
 };
 
@@ -63,8 +66,9 @@ class WorkerPool {
   using Lock = std::unique_lock<std::mutex>;
 
   void run_loop(size_t thread_index);
-  // Returns at a signal or at get_first_deadline.
-  void wait_for_input(size_t thread_index, Duration period, Lock& lock);
+  // Returns at a signal or at get_first_deadline. Returns false if one of them had already come.
+  bool wait_for_input(size_t thread_index, Duration period);
+  void poll_socket(bool is_in_tick);
   // Returns when the thread next has a worker to run, if no further input arrives.
   Time get_first_deadline(size_t thread_index, Duration period) const;
   // Returns the next worker of `round` that has an input or a due deadline.
@@ -85,6 +89,8 @@ class WorkerPool {
   std::vector<WorkerState> worker_states_;
   std::vector<ThreadState> threads_;
   size_t started_worker_count_ = 0;
+  // The threads that are blocked in wait_for_input.
+  size_t idle_thread_count_ = 0;
   bool should_stop_ = false;
 };
 
