@@ -12,17 +12,21 @@ constexpr Duration kPeriod = 600us;
 
 class TickClockTest : public testing::Test {
  protected:
-  // Runs both workers at every tick for a second, for `percent` of each period.
-  void run_ticks(int percent) {
+  // Runs a thread on each core at every tick for a second, for `percent` of each period.
+  void run_ticks(int percent) { run_ticks(clock_, kCoreCount, percent); }
+  void run_ticks(TickClock& clock, int thread_count, int percent, int overhead_percent = 0) {
     for (const Time end = now_ + 1s; now_ < end;) {
-      const Time tick = clock_.join_next_tick(now_).time;
-      ASSERT_EQ(clock_.join_next_tick(now_).time, tick);
-      now_ = tick + clock_.get_period() * percent / 100;
-      for (int worker = 0; worker < 2; ++worker) clock_.finish_iteration(tick, tick, now_);
+      const Time tick = clock.join_next_tick(now_).time;
+      for (int index = 1; index < thread_count; ++index) ASSERT_EQ(clock.join_next_tick(now_).time, tick);
+      const Duration period = clock.get_period();
+      now_ = tick + period * percent / 100;
+      for (int index = 0; index < thread_count; ++index)
+        clock.finish_iteration(tick, tick, now_, period * overhead_percent / 100);
     }
   }
 
-  TickClock clock_{kPeriod, 2};
+  static constexpr int kCoreCount = TickClock::kSaturatedCoreCount;
+  TickClock clock_{kPeriod, kCoreCount};
   Time now_ = kStartTime;
 };
 
@@ -99,6 +103,26 @@ TEST_F(TickClockTest, PeriodFollowsTheUtilization) {
   EXPECT_LE(clock_.get_period(), kPeriod * TickClock::kMaxPeriodFactor);
   run_ticks(10);
   EXPECT_EQ(clock_.get_period(), kPeriod);
+}
+
+TEST_F(TickClockTest, PeriodOfASmallNodeGrowsFurtherWhileItsThreadsHardlySleep) {
+  const Duration max_period = kPeriod * TickClock::kMaxPeriodFactor;
+  for (const int core_count : {1, 2}) {
+    TickClock clock(kPeriod, core_count);
+    run_ticks(clock, core_count, 75);
+    EXPECT_LE(clock.get_period(), max_period);
+    run_ticks(clock, core_count, 82, /*overhead_percent=*/15);
+    EXPECT_NEAR(clock.get_period().count(), max_period.count() * kCoreCount / core_count, 10);
+    run_ticks(clock, core_count, 10);
+    EXPECT_EQ(clock.get_period(), kPeriod);
+  }
+}
+
+TEST_F(TickClockTest, OnePauseDoesNotSaturateASmallNode) {
+  TickClock clock(kPeriod, 1);
+  run_ticks(clock, 1, 10);
+  clock.finish_iteration(std::nullopt, now_, now_ + 2s);
+  EXPECT_LE(clock.get_period(), kPeriod * TickClock::kMaxPeriodFactor);
 }
 
 }  // namespace

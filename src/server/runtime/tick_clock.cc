@@ -15,6 +15,12 @@ constexpr double kInputLead = 1.0 / 3;
 constexpr double kPollDuration = 1.0 / 10;
 // The transport's thread takes the socket back when a poll is this late, as during a long iteration.
 constexpr Duration kMaxPollDelay = std::chrono::milliseconds(4);
+// saturation_factor_ integrates the utilization above this, with the overhead. At 90%, it takes 0.5 s to
+// quadruple, so a short burst has little effect.
+constexpr double kSaturatedUtilization = 0.8;
+constexpr double kSaturationGain = 0.6;
+// An iteration counts in the window in which it ends, so one pause of the process could be many windows.
+constexpr double kMaxWindowUtilization = 1.5;
 constexpr double kMaxNodeCountAtMinPeriod = 5;
 
 Duration scale_duration(Duration duration, double factor) {
@@ -58,9 +64,11 @@ std::optional<Time> TickClock::try_start_poll(bool is_in_tick, Time now) {
   return now + period_ + kMaxPollDelay;
 }
 
-TickClock::Flush TickClock::finish_iteration(std::optional<Time> tick, Time start, Time end) {
+TickClock::Flush TickClock::finish_iteration(std::optional<Time> tick, Time start, Time end,
+                                             Duration overhead) {
   const std::lock_guard lock(mutex_);
   window_busy_time_ += end - start;
+  window_overhead_ += overhead;
   advance_to(end);
   const bool is_in_tick = tick == current_tick_;
   if (is_in_tick ? --running_count_ > 0 : end < flush_pacer_.get_next_start()) return {};
@@ -82,15 +90,21 @@ void TickClock::advance_to(Time now) {
 void TickClock::update_period(Time now) {
   const Duration window = now - window_start_;
   if (window < kUtilizationWindow) return;
-  const double utilization = window_busy_time_ / std::chrono::duration<double, std::micro>(window) /
-                             static_cast<double>(core_count_);
-  const double load = utilization / kMaxUtilizationAtMinPeriod;
+  const auto core_count = static_cast<double>(core_count_);
+  const auto core_time = core_count * window;
+  const double load = window_busy_time_ / core_time / kMaxUtilizationAtMinPeriod;
+  const double saturation =
+      std::min((window_busy_time_ + window_overhead_) / core_time, kMaxWindowUtilization) -
+      kSaturatedUtilization;
+  saturation_factor_ = std::clamp(saturation_factor_ * (1 + kSaturationGain * saturation), 1.0,
+                                  std::max(kSaturatedCoreCount / core_count, 1.0));
   // The mean with the previous period damps the feedback: a longer period lowers the utilization.
   const Duration period =
-      scale_duration(min_period_, std::clamp<double>(load * load, min_period_factor_, kMaxPeriodFactor));
+      scale_duration(min_period_, saturation_factor_ *
+                                      std::clamp<double>(load * load, min_period_factor_, kMaxPeriodFactor));
   period_ = (period_ + period) / 2;
   window_start_ = now;
-  window_busy_time_ = {};
+  window_busy_time_ = window_overhead_ = {};
 }
 
 }  // namespace tideline

@@ -21,6 +21,9 @@ class TickClock {
   // The period is `min_period` up to about 40% utilization of the workers, and this many times as long from
   // about 80%. An iteration has a fixed cost, which matters more than its delay when CPU time is scarce.
   static constexpr int kMaxPeriodFactor = 4;
+  // The fixed cost of a tick matters most to a node with few cores. While its worker threads hardly sleep,
+  // the period grows further, until all cores together have this many periods per tick.
+  static constexpr int kSaturatedCoreCount = 4;
   // The utilization is measured over at least this long.
   static constexpr Duration kUtilizationWindow = std::chrono::milliseconds(20);
 
@@ -55,8 +58,9 @@ class TickClock {
   // which the transport's thread may leave that to the workers.
   std::optional<Time> try_start_poll(bool is_in_tick, Time now);
   // Reports a worker thread's iteration from `start` to `end`. `tick` is absent unless it started at a joined
-  // tick.
-  Flush finish_iteration(std::optional<Time> tick, Time start, Time end);
+  // tick. `overhead` is the time since the thread's last iteration in which it used a socket or waited for a
+  // core.
+  Flush finish_iteration(std::optional<Time> tick, Time start, Time end, Duration overhead = {});
 
  private:
   void advance_to(Time now);
@@ -67,6 +71,7 @@ class TickClock {
 
   mutable std::mutex mutex_;
   double min_period_factor_ = 1;
+  double saturation_factor_ = 1;
   Duration period_;
   Time current_tick_;
   Time next_tick_;
@@ -78,6 +83,7 @@ class TickClock {
   Time last_poll_time_;
   Time window_start_;
   Duration window_busy_time_{0};
+  Duration window_overhead_{0};
 };
 
 }  // namespace tideline

@@ -47,7 +47,8 @@ void WorkerPool::stop_threads() {
 
 void WorkerPool::wake_worker(size_t worker_index) {
   Lock lock(mutex_);
-  update_assignment(read_monotonic_clock());
+  const Time now = read_monotonic_clock();
+  update_assignment(now);
   worker_states_[worker_index].has_input = true;
   // The worker may be waiting behind a long iteration.
   for (size_t index = assignment_.get_load_thread_count(); index < assignment_.get_thread_count(); ++index) {
@@ -55,6 +56,7 @@ void WorkerPool::wake_worker(size_t worker_index) {
   }
   ThreadState& thread = threads_[assignment_.get_thread(worker_index)];
   if (std::exchange(thread.is_signaled, true)) return;
+  thread.signal_time = now;
   lock.unlock();
   thread.condition.notify_one();
 }
@@ -64,16 +66,21 @@ void WorkerPool::run_loop(size_t thread_index) {
   IterationPacer pacer;
   size_t bound_thread_count = 0;
   bool has_backlog = false;
+  // The time since the last iteration in which the thread was neither asleep by choice nor in an iteration.
+  Duration overhead{0};
   for (bool is_last_round = false; !is_last_round;) {
     std::optional<Time> tick;
-    if (const Time now = read_monotonic_clock(); !has_backlog && now < pacer.get_next_start()) {
-      const TickClock::Tick next_tick = tick_clock_.join_next_tick(now);
+    Time wakeup_time = read_monotonic_clock();
+    if (!has_backlog && wakeup_time < pacer.get_next_start()) {
+      const TickClock::Tick next_tick = tick_clock_.join_next_tick(wakeup_time);
       tick = next_tick.time;
-      std::this_thread::sleep_until(next_tick.wakeup_time);
+      wakeup_time = next_tick.wakeup_time;
+      std::this_thread::sleep_until(wakeup_time);
     }
     const Duration period = tick_clock_.get_period();
     // The transport's thread reads the socket for a thread that is woken by each input.
-    if (tick || !wait_for_input(thread_index, period)) poll_socket(tick.has_value());
+    const std::optional<Time> input_time = tick ? std::nullopt : wait_for_input(thread_index, period);
+    if (!input_time) poll_socket(tick.has_value());
     Lock lock(mutex_);
     const Time start = read_monotonic_clock();
     update_assignment(start);
@@ -90,12 +97,13 @@ void WorkerPool::run_loop(size_t thread_index) {
     const bool has_run = run_workers({thread_index, start, tick.value_or(start - period)}, lock);
     has_backlog = get_first_deadline(thread_index, period) == Time::min();
     lock.unlock();
-    if (has_run || tick) flush_outputs(tick, start);
+    overhead += start - input_time.value_or(wakeup_time);
+    if (has_run || tick) overhead = flush_outputs(tick, start, overhead);
     if (has_run) pacer.record_iteration(start, period);
   }
 }
 
-bool WorkerPool::wait_for_input(size_t thread_index, Duration period) {
+std::optional<Time> WorkerPool::wait_for_input(size_t thread_index, Duration period) {
   Lock lock(mutex_);
   const bool checks_stalls =
       thread_index <= assignment_.get_thread_count() && !assignment_.has_workers(thread_index);
@@ -103,7 +111,7 @@ bool WorkerPool::wait_for_input(size_t thread_index, Duration period) {
   const Time deadline = std::min(now + (checks_stalls ? kStallCheckInterval : kMaxWait),
                                  get_first_deadline(thread_index, period));
   ThreadState& thread = threads_[thread_index];
-  if (deadline <= now || thread.is_signaled) return false;
+  if (deadline <= now || thread.is_signaled) return std::nullopt;
   if (++idle_thread_count_ == threads_.size()) {
     lock.unlock();
     workers_.resume_polling();
@@ -111,7 +119,7 @@ bool WorkerPool::wait_for_input(size_t thread_index, Duration period) {
   }
   thread.condition.wait_until(lock, deadline, [&] { return thread.is_signaled; });
   --idle_thread_count_;
-  return true;
+  return thread.is_signaled ? std::min(thread.signal_time, deadline) : deadline;
 }
 
 void WorkerPool::poll_socket(bool is_in_tick) {
@@ -181,14 +189,17 @@ void WorkerPool::update_assignment(Time now) {
 }
 
 void WorkerPool::signal_thread(size_t thread_index) {
-  threads_[thread_index].is_signaled = true;
+  if (!std::exchange(threads_[thread_index].is_signaled, true))
+    threads_[thread_index].signal_time = read_monotonic_clock();
   threads_[thread_index].condition.notify_one();
 }
 
-void WorkerPool::flush_outputs(std::optional<Time> tick, Time start) {
-  const TickClock::Flush flush = tick_clock_.finish_iteration(tick, start, read_monotonic_clock());
+Duration WorkerPool::flush_outputs(std::optional<Time> tick, Time start, Duration overhead) {
+  const Time end = read_monotonic_clock();
+  const TickClock::Flush flush = tick_clock_.finish_iteration(tick, start, end, overhead);
   if (flush.is_due) workers_.flush_log(flush.next_deadline);
   workers_.flush_packets(flush.is_due);
+  return read_monotonic_clock() - end;
 }
 
 }  // namespace tideline

@@ -54,6 +54,7 @@ class WorkerPool {
   struct ThreadState {
     std::condition_variable condition;
     bool is_signaled = false;
+    Time signal_time;
     std::thread thread;
   };
   // In one round, a thread runs each of its workers at most once, and then those that it can take over.
@@ -66,8 +67,8 @@ class WorkerPool {
   using Lock = std::unique_lock<std::mutex>;
 
   void run_loop(size_t thread_index);
-  // Returns at a signal or at get_first_deadline. Returns false if one of them had already come.
-  bool wait_for_input(size_t thread_index, Duration period);
+  // Waits for a signal or for get_first_deadline, and returns its time, or none if it had already come.
+  std::optional<Time> wait_for_input(size_t thread_index, Duration period);
   void poll_socket(bool is_in_tick);
   // Returns when the thread next has a worker to run, if no further input arrives.
   Time get_first_deadline(size_t thread_index, Duration period) const;
@@ -77,7 +78,8 @@ class WorkerPool {
   bool run_workers(const Round& round, Lock& lock);
   void update_assignment(Time now);
   void signal_thread(size_t thread_index);
-  void flush_outputs(std::optional<Time> tick, Time start);
+  // Takes the arguments of TickClock::finish_iteration, and returns its own duration.
+  Duration flush_outputs(std::optional<Time> tick, Time start, Duration overhead);
 
   TickClock& tick_clock_;
   PooledWorkers& workers_;
