@@ -73,7 +73,10 @@ Leader::Leader(WorkerServices& services, ReplicaState& replica, bool is_pinned)
   broadcast_status();
 }
 
-Leader::~Leader() { replica_.store.set_serving(false); }
+Leader::~Leader() {
+  replica_.store.set_serving(false);
+  replica_.applier.get_unpacked_epochs().drop_epochs();
+}
 
 FollowerLink* Leader::find_link(NodeId node) {
   for (FollowerLink& link : links_) {
@@ -185,7 +188,9 @@ void Leader::seal_epoch() {
   if (!splits_.is_pending()) retention_.complete_epoch();
   quorum_.complete_header();
   lag_monitor_.record_sealed_epoch(builder_.get_index());
-  Epoch epoch = builder_.seal_epoch(replica_.applier.get_applied_index());
+  std::optional<UnpackedEpoch> unpacked;
+  Epoch epoch = builder_.seal_epoch(replica_.applier.get_applied_index(), &unpacked);
+  if (unpacked) replica_.applier.get_unpacked_epochs().add_epoch(epoch, *std::move(unpacked));
   sealed_bytes_ += epoch.payload->size();
   replica_.log.append_epoch(std::move(epoch));
   if (replica_.log.get_memberships().get_latest_index() == replica_.log.get_last_index()) synchronize_links();

@@ -123,6 +123,26 @@ TEST_F(EpochCodec, ContinuesFromTheStateAfterAnyEpoch) {
   }
 }
 
+TEST_F(EpochCodec, AdoptingAnEpochFromTheEncoderLeavesTheStateOfUnpackingIt) {
+  EpochDecoder leader_decoder;
+  int adopted_count = 0;
+  for (int count = 0; count < 600; ++count) {
+    if (count == 300) encoder_.discard_templates();
+    for (int index = 0; index < count % 4; ++index) traffic_.commit_order();
+    std::optional<UnpackedEpoch> unpacked;
+    const std::string payload = encoder_.encode_epoch({.previous_term = 1}, traffic_.records, &unpacked);
+    ASSERT_TRUE(decoder_.decode_epoch(payload).has_value());
+    // A leader's queue may drop any epoch.
+    if (count % 7 == 0) unpacked.reset();
+    adopted_count += unpacked.has_value() ? 1 : 0;
+    ASSERT_TRUE((unpacked ? leader_decoder.adopt_epoch(*unpacked) : leader_decoder.decode_epoch(payload)) ==
+                traffic_.records.get_view());
+    ASSERT_TRUE(leader_decoder.encode_state() == decoder_.encode_state()) << "epoch " << count;
+    traffic_.records.clear();
+  }
+  EXPECT_GT(adopted_count, 300);
+}
+
 TEST_F(EpochCodec, RefusesAnEpochThatDoesNotFollowThePreviousOne) {
   seal_orders(5);
   const EpochDecoder first_state = decoder_;

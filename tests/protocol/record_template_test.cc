@@ -69,24 +69,26 @@ TEST(RecordTemplate, UnpacksExactlyWhatAnyTemplateHasPacked) {
     for (int record_count = 0; record_count < 3; ++record_count) {
       std::string input(60, '\0');
       for (char& byte : input) byte = random.draw_element({'\0', '\1', '\1', '\2', '\x81', '\xFF'});
+      input.insert(0, 1, '\0');
       input.reserve(input.size() + kInputPaddingBytes);
       std::string_view unread = input;
       const size_t offset = records.get_size();
-      if (!record_template->unpack_record(unread, source, records)) break;
+      if (!RecordTemplate::unpack_records({&record_template, 1}, unread, 0, source, records)) break;
       char* const end = records.reserve_tail(kInputPaddingBytes);
       if (random.draw_chance(30))
         end[-1 - random.draw_integer(0, int(records.get_size() - offset) - 1)] ^= '\x80';
 
       std::array<char, kRecordBufferBytes + kInputPaddingBytes> packed;
+      packed[0] = 0;
       const std::string_view record = records.get_view().substr(offset);
       const char* packed_end =
-          record_template->pack_record(records.get_view().data(), record, packer, packed.data());
+          record_template->pack_record(records.get_view().data(), record, packer, packed.data() + 1);
       if (packed_end == nullptr) {
         restored.append_bytes(record);
         continue;
       }
       unread = {packed.data(), packed_end};
-      ASSERT_TRUE(record_template->unpack_record(unread, unpacker, restored));
+      ASSERT_TRUE(RecordTemplate::unpack_records({&record_template, 1}, unread, 0, unpacker, restored));
       ASSERT_TRUE(unread.empty());
       ASSERT_EQ(restored.get_view(), records.get_view());
       ++packed_count;

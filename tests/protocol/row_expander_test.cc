@@ -92,7 +92,8 @@ std::optional<TreeRows> apply_records(std::string_view records, bool uses_encode
   DominanceMeter dominance;
   RowEncoder encoder(write_batch, dominance);
   LogState state;
-  if (!(uses_encoder ? state.apply_epoch(epoch, encoder, [] {}) : state.apply_epoch(epoch, write_row, [] {})))
+  if (!(uses_encoder ? state.apply_epoch(epoch, nullptr, encoder, [] {})
+                     : state.apply_epoch(epoch, write_row, [] {})))
     return std::nullopt;
   encoder.flush_rows();
   return rows;

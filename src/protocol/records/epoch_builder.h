@@ -72,12 +72,13 @@ class EpochBuilder {
   void set_common_end(const LogEnd& common_end) { header_.common_end = common_end; }
   void discard_templates() { encoder_.discard_templates(); }
 
-  // Returns the open epoch, which the caller must append to its log, and opens the next one.
-  Epoch seal_epoch(EpochIndex durable_index) {
+  // Returns the open epoch, which the caller must append to its log, and opens the next one. `unpacked` is
+  // that of EpochEncoder::encode_epoch.
+  Epoch seal_epoch(EpochIndex durable_index, std::optional<UnpackedEpoch>* unpacked = nullptr) {
     if (has_unlogged_clock()) append_record(ClockRecord{clock_});
     logged_clock_ = clock_;
     Epoch epoch{position_.index++, position_.term,
-                std::make_shared<const std::string>(encoder_.encode_epoch(header_, records_))};
+                std::make_shared<const std::string>(encoder_.encode_epoch(header_, records_, unpacked))};
     clear_shard_buffer(records_);
     header_ = {.previous_term = position_.term, .durable_index = durable_index};
     is_needed_ = false;

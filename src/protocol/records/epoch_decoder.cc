@@ -7,6 +7,7 @@ namespace tideline {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+constexpr size_t kUnpackedRunBytes = size_t{32} << 10;
 
 // All replicas of a worker share these, so they stay cached.
 thread_local std::vector<char> expanded_body;
@@ -52,6 +53,14 @@ std::optional<std::string_view> EpochDecoder::decode_body(std::string_view bytes
   return unpacked_records.get_view();
 }
 
+std::optional<std::string_view> EpochDecoder::adopt_epoch(const UnpackedEpoch& epoch) {
+  if (counters_.empty() || epoch.get_packing_number() != get_next_packing_number(packing_number_))
+    return std::nullopt;
+  packing_number_ = epoch.get_packing_number();
+  epoch.update_counters(counters_.data());
+  return epoch.get_records();
+}
+
 bool EpochDecoder::unpack_records(std::string_view body, ByteBuffer& records) {
   PackingContext context{counters_.data()};
   context.prefetch_counters();
@@ -59,17 +68,13 @@ bool EpochDecoder::unpack_records(std::string_view body, ByteBuffer& records) {
     if (const auto& record_template = templates_[index]) record_template->prefetch_steps();
   });
   while (!body.empty()) {
-    if (const auto code = static_cast<uint8_t>(body.front()); code < kMaxTemplateCount) {
-      const std::optional<RecordTemplate>& record_template = templates_[code];
-      usage_.add_index(code);
-      body.remove_prefix(1);
-      if (!record_template.has_value() || !record_template->unpack_record(body, context, records))
-        return false;
-    } else if (!read_unpacked_entry(body, records)) {
-      return false;
-    }
-    if (records.get_size() > kMaxPackedEpochBytes) return false;
+    const bool is_valid =
+        static_cast<uint8_t>(body.front()) < kMaxTemplateCount
+            ? RecordTemplate::unpack_records(templates_, body, kUnpackedRunBytes, context, records)
+            : read_unpacked_entry(body, records);
+    if (!is_valid || records.get_size() > kMaxPackedEpochBytes) return false;
   }
+  usage_.add_indexes(context.used_templates);
   return true;
 }
 

@@ -8,6 +8,7 @@
 
 #include "protocol/records/epoch_format.h"
 #include "protocol/records/record_template.h"
+#include "protocol/records/unpacked_epoch.h"
 
 namespace tideline {
 
@@ -20,6 +21,8 @@ class EpochDecoder {
   // Like decode_epoch, for the bytes after an EpochHeader with these fields.
   std::optional<std::string_view> decode_body(std::string_view bytes, uint32_t expanded_size,
                                               uint8_t packing_number);
+  // Like decode_epoch for the payload that `epoch` was made with. The records are valid as long as `epoch`.
+  std::optional<std::string_view> adopt_epoch(const UnpackedEpoch& epoch);
 
   // The initial state is the empty string.
   std::string encode_state() const;

@@ -23,17 +23,23 @@ char* get_compression_memory(size_t size) { return compressed_body.reserve_tail(
 
 }  // namespace
 
-std::string EpochEncoder::encode_epoch(EpochHeader header, ByteBuffer& records) {
+std::string EpochEncoder::encode_epoch(EpochHeader header, ByteBuffer& records,
+                                       std::optional<UnpackedEpoch>* unpacked) {
   if (records.is_empty() || records.get_size() > kMaxPackedEpochBytes) {
     if (!records.is_empty()) compression_pause_bytes_ = 0;
     return make_payload(header, records.get_view());
   }
-  if (bytes_since_restart_ >= kRestartBytes) restart_learning();
+  has_changed_templates_ = bytes_since_restart_ >= kRestartBytes;
+  if (has_changed_templates_) restart_learning();
   bytes_since_restart_ += records.get_size();
   header.packing_number = packing_number_ = get_next_packing_number(packing_number_);
   records.reserve_tail(kInputPaddingBytes);
   packed_body.clear();
-  TIDELINE_CHECK(pack_records(records.get_view(), packed_body));
+  PackingContext context{counters_.data()};
+  TIDELINE_CHECK(pack_records(records.get_view(), context, packed_body));
+  // Large values unpack as fast as they are copied, and admission does not count another copy of them.
+  if (unpacked != nullptr && !has_changed_templates_ && packed_body.get_size() < records.get_size() / 3 * 2)
+    unpacked->emplace(packing_number_, records.get_view(), context);
   if (packed_body.get_size() > records.get_size() / 2) compression_pause_bytes_ = 0;
   return make_payload(header, packed_body.get_view());
 }
@@ -48,8 +54,7 @@ void EpochEncoder::restart_learning() {
   bytes_since_restart_ = 0;
 }
 
-bool EpochEncoder::pack_records(std::string_view records, ByteBuffer& body) {
-  PackingContext context{counters_.data()};
+bool EpochEncoder::pack_records(std::string_view records, PackingContext& context, ByteBuffer& body) {
   context.prefetch_counters();
   prefetch_bytes(candidates_.data(), sizeof candidates_);
   usage_.visit_and_advance([&](size_t index) {
@@ -114,6 +119,7 @@ bool EpochEncoder::redefine_template(size_t index, ByteBuffer& body) {
   if (shape.is_too_complex || !shape.learner.add_example(splitter.get_fields())) return false;
   const std::vector<TemplateStep> steps = shape.learner.make_steps();
   shape.record_template = RecordTemplate::compile_steps(steps);
+  has_changed_templates_ = true;
   shape.is_too_complex = !shape.record_template.has_value();
   if (!shape.is_too_complex) append_encoded(body, kMaxTemplateCount + index, steps);
   return !shape.is_too_complex;

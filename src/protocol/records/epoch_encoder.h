@@ -9,6 +9,7 @@
 
 #include "protocol/records/epoch_format.h"
 #include "protocol/records/template_learner.h"
+#include "protocol/records/unpacked_epoch.h"
 
 namespace tideline {
 
@@ -17,8 +18,10 @@ class EpochEncoder {
   // Templates only widen, so they are learned anew after this many bytes of records.
   static constexpr size_t kRestartBytes = size_t{16} << 20;
 
-  // `records` is length-prefixed records. Only its capacity may change.
-  std::string encode_epoch(EpochHeader header, ByteBuffer& records);
+  // `records` is length-prefixed records. Only its capacity may change. Unless `unpacked` is null, it is set
+  // for an epoch that packs well and changes no template.
+  std::string encode_epoch(EpochHeader header, ByteBuffer& records,
+                           std::optional<UnpackedEpoch>* unpacked = nullptr);
   // Makes the next packed epoch replace the templates of all decoders.
   void discard_templates() { bytes_since_restart_ = kRestartBytes; }
 
@@ -32,7 +35,7 @@ class EpochEncoder {
 
   void restart_learning();
   // Appends the packed form of `records` to `body`. Returns false if they are not length-prefixed.
-  bool pack_records(std::string_view records, ByteBuffer& body);
+  bool pack_records(std::string_view records, PackingContext& context, ByteBuffer& body);
   // Returns false, and leaves no more than a definition in `body`, if `record` has to stay plain.
   bool pack_record(const char* records, std::string_view record, PackingContext& context, ByteBuffer& body);
   bool try_template(size_t index, const char* records, std::string_view record, PackingContext& context,
@@ -49,6 +52,8 @@ class EpochEncoder {
   std::vector<uint64_t> counters_;
   RecentUsage usage_;
   uint8_t packing_number_ = 0;
+  // In the last epoch.
+  bool has_changed_templates_ = false;
   size_t bytes_since_restart_ = kRestartBytes;
   // The bytes of bodies to pass before LZ4 is tried again.
   size_t compression_pause_bytes_ = 0;

@@ -152,18 +152,21 @@ bool LogState::apply_epoch(const Epoch& epoch, RowWriter write_row, absl::Functi
   const auto write_rows = [&](const ConfirmedWrites& writes) {
     return expand_rows(writes, expander, write_row, observer);
   };
-  return apply_records(epoch, {write_rows, start_digest, observer});
+  return apply_records(epoch, nullptr, {write_rows, start_digest, observer});
 }
 
-bool LogState::apply_epoch(const Epoch& epoch, RowEncoder& rows, absl::FunctionRef<void()> start_digest) {
+bool LogState::apply_epoch(const Epoch& epoch, const UnpackedEpoch* unpacked, RowEncoder& rows,
+                           absl::FunctionRef<void()> start_digest) {
   const auto write_rows = [&](const ConfirmedWrites& writes) { return rows.add_rows(writes); };
-  return apply_records(epoch, {write_rows, start_digest});
+  return apply_records(epoch, unpacked, {write_rows, start_digest});
 }
 
-bool LogState::apply_records(const Epoch& epoch, const EpochContext& context) {
-  const std::string_view payload = *epoch.payload;
+bool LogState::apply_records(const Epoch& epoch, const UnpackedEpoch* unpacked, const EpochContext& context) {
+  const std::string_view payload = unpacked == nullptr ? *epoch.payload : std::string_view();
   prefetch_bytes(payload.data(), std::min(payload.size(), kMaxPrefetchBytes));
-  const std::optional<std::string_view> record_bytes = epoch_decoder_.decode_epoch(payload);
+  if (unpacked != nullptr) unpacked->prefetch_start(kMaxPrefetchBytes);
+  const std::optional<std::string_view> record_bytes =
+      unpacked == nullptr ? epoch_decoder_.decode_epoch(payload) : epoch_decoder_.adopt_epoch(*unpacked);
   if (!record_bytes.has_value()) return false;
   applied_bytes_ += record_bytes->size();
   std::string_view records = *record_bytes;

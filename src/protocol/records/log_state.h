@@ -59,8 +59,8 @@ class LogState {
   [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowWriter write_row,
                                  absl::FunctionRef<void()> start_digest,
                                  TransactionObserver* observer = nullptr);
-  // The same, for rows that go to a store.
-  [[nodiscard]] bool apply_epoch(const Epoch& epoch, RowEncoder& rows,
+  // The same, for rows that go to a store. `unpacked` is null or belongs to `epoch`.
+  [[nodiscard]] bool apply_epoch(const Epoch& epoch, const UnpackedEpoch* unpacked, RowEncoder& rows,
                                  absl::FunctionRef<void()> start_digest);
   // Visits the open records in log order. Returns false if one is malformed.
   [[nodiscard]] bool visit_open_records(OpenRecordVisitor& visitor) const;
@@ -90,7 +90,7 @@ class LogState {
   struct EpochContext;
   struct ScannedRecord;
 
-  bool apply_records(const Epoch& epoch, const EpochContext& context);
+  bool apply_records(const Epoch& epoch, const UnpackedEpoch* unpacked, const EpochContext& context);
   // Applies a bounded number of the first `records`, and consumes them. It stops at one that ends after
   // `padded_end`, up to which kRecordPaddingBytes of readable memory follow each byte.
   bool apply_record_batch(std::string_view& records, const char* padded_end, const EpochContext& context);

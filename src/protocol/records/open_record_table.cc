@@ -23,7 +23,6 @@ void OpenRecordTable::add_chunk(RecordId first_id) {
   chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(kChunkBytes), first_id);
   free_.begin = chunks_.back().memory.get();
   free_.end = free_.begin + kChunkBytes - kRecordPaddingBytes;
-  prefetch_bytes(free_.begin, kPrefetchBytes);
 }
 
 void OpenRecordTable::release_chunks() {

@@ -145,7 +145,7 @@ class OpenRecordTable {
     chunked_bytes_ += size;
     slots_.emplace_back(bytes, static_cast<uint16_t>(record.size()), static_cast<uint16_t>(prepare.size()),
                         preceding_clock != 0);
-    // These were last used a round trip ago.
+    // The next slots were last used a round trip ago.
     prefetch_memory(slots_.get_address(slots_.size() + kPrefetchBytes / sizeof(Slot)));
     copy_to_chunk(bytes, record);
     if (!prepare.empty()) copy_to_chunk(bytes + record.size(), prepare);
@@ -153,7 +153,6 @@ class OpenRecordTable {
   static void copy_to_chunk(char* target, std::string_view bytes) {
     size_t offset = 0;
     do {
-      prefetch_memory(target + offset + kPrefetchBytes);
       // A prepare may end just before `target`.
       std::array<char, kRecordPaddingBytes> block;
       std::memcpy(block.data(), bytes.data() + offset, block.size());

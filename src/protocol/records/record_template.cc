@@ -203,6 +203,8 @@ std::optional<RecordTemplate> RecordTemplate::compile_steps(const std::vector<Te
         uint64_t& counter = select_counter(counters, instruction->argument, selector);
         output = write_varint_groups(output, value ^ counter);
         undo_log.set_counter(counter, value);
+        const size_t index = &counter - counters;
+        context.changed_counters[index / 64] |= uint64_t{1} << index % 64;
         break;
       }
       case StepKind::kBegin:
@@ -244,18 +246,31 @@ std::optional<RecordTemplate> RecordTemplate::compile_steps(const std::vector<Te
 }
 
 // Only a kString checks its bounds at once. compile_steps limits what all other steps read and write.
-[[gnu::flatten]] bool RecordTemplate::unpack_record(std::string_view& input, PackingContext& context,
-                                                    ByteBuffer& records) const {
+[[gnu::flatten]] bool RecordTemplate::unpack_records(std::span<const std::optional<RecordTemplate>> templates,
+                                                     std::string_view& input, size_t run_bytes,
+                                                     PackingContext& context, ByteBuffer& records) {
   const char* cursor = input.data();
-  char* const record = records.reserve_tail(kRecordBufferBytes);
+  const char* const input_end = input.end();
+  char* output = records.reserve_tail(run_bytes + kRecordBufferBytes);
   const char* const base = records.get_view().data();
-  char* output = record + 1;
+  const char* const last_start = output + run_bytes;
+  char* record = nullptr;
   // The starts of the record's fields and of the open kBegin steps.
   std::array<char*, kMaxDepth + 1> starts;
-  starts[0] = output;
   uint64_t* const counters = context.counters;
   uint64_t selector = 0;
-  for (const Instruction* instruction = instructions_.data();; ++instruction) {
+  const auto begin_record = [&]() -> const Instruction* {
+    const auto index = static_cast<uint8_t>(*cursor++);
+    context.used_templates |= uint64_t{1} << index;
+    record = output;
+    starts[0] = ++output;
+    selector = 0;
+    return templates[index].has_value() ? templates[index]->instructions_.data() : nullptr;
+  };
+  const Instruction* next_instruction = begin_record();
+  if (next_instruction == nullptr) return false;
+  while (true) {
+    const Instruction* const instruction = next_instruction++;
     std::memcpy(output, instruction->constant.data(), kMaxConstantBytes);
     output += instruction->constant_size;
     switch (instruction->kind) {
@@ -268,7 +283,7 @@ std::optional<RecordTemplate> RecordTemplate::compile_steps(const std::vector<Te
         const uint64_t size = read_padded_varint(cursor);
         if (size > kMaxPackedRecordBytes ||
             static_cast<ptrdiff_t>(size) >
-                std::min(input.end() - cursor, record + kMaxPackedRecordBytes - output)) {
+                std::min(input_end - cursor, record + kMaxPackedRecordBytes - output)) {
           return false;
         }
         output = copy_padded_bytes(write_padded_varint(output, size), cursor, size);
@@ -311,10 +326,17 @@ std::optional<RecordTemplate> RecordTemplate::compile_steps(const std::vector<Te
         break;
       }
       case StepKind::kRecordEnd:
-        if (cursor > input.end()) return false;
-        input = {cursor, input.end()};
-        records.set_end(write_size_prefix(starts[0], output, base, context));
-        return true;
+        output = write_size_prefix(starts[0], output, base, context);
+        if (cursor >= input_end || static_cast<uint8_t>(*cursor) >= templates.size() || output > last_start)
+            [[unlikely]] {
+          if (cursor > input_end) return false;
+          input = {cursor, input_end};
+          records.set_end(output);
+          return true;
+        }
+        next_instruction = begin_record();
+        if (next_instruction == nullptr) return false;
+        break;
       default:
         __builtin_unreachable();
     }

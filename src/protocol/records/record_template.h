@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -81,12 +82,17 @@ struct PackingContext {
   uint64_t* counters = nullptr;
   // Offsets in the epoch's records.
   std::array<uint32_t, kMarkCount> marks{};
+  // A bit for each counter that packing may have changed.
+  std::array<uint64_t, kCounterCount / 64> changed_counters{};
+  // A bit for each template that unpacking has used.
+  uint64_t used_templates = 0;
 };
 
 // A set of indexes below 64, which recent epochs have used and the next is likely to use.
 class RecentUsage {
  public:
   void add_index(size_t index) { masks_[0] |= uint64_t{1} << index; }
+  void add_indexes(uint64_t mask) { masks_[0] |= mask; }
   // Calls `visit` with each index, at the start of an epoch.
   void visit_and_advance(const auto& visit) {
     for (uint64_t mask = masks_[0] | masks_[1] | masks_[2]; mask != 0; mask &= mask - 1)
@@ -112,13 +118,15 @@ class RecordTemplate {
   }
 
   // Packs `record`, which has its size prefix and at most kMaxPackedRecordBytes, and lies in the records that
-  // start at `records`, into kRecordBufferBytes at `output`. Returns the end, or null with `context`
-  // unchanged if it does not match.
+  // start at `records`, into kRecordBufferBytes at `output`. Returns the end, or null with the counters and
+  // marks unchanged if it does not match.
   char* pack_record(const char* records, std::string_view record, PackingContext& context,
                     char* output) const;
-  // Consumes one packed record of `input`, and appends it to `records`. Returns false if it is malformed.
-  [[nodiscard]] bool unpack_record(std::string_view& input, PackingContext& context,
-                                   ByteBuffer& records) const;
+  // `input` starts with an index of `templates`. Consumes such entries, and appends their records to
+  // `records`, until those exceed `run_bytes`. Returns false if one is malformed.
+  [[nodiscard]] static bool unpack_records(std::span<const std::optional<RecordTemplate>> templates,
+                                           std::string_view& input, size_t run_bytes, PackingContext& context,
+                                           ByteBuffer& records);
 
  private:
   static constexpr size_t kMaxConstantBytes = 16;

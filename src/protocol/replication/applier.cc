@@ -86,7 +86,9 @@ void Applier::apply_epochs() {
     const uint64_t previous_clock = state_.get_clock();
     const bool had_pending_split = state_.get_ownership().is_last_split_pending;
     RowEncoder rows(write_batch, dominance_);
-    TIDELINE_CHECK(state_.apply_epoch(epoch, rows, [&] { has_digest_record = true; }));
+    const std::optional<UnpackedEpoch> unpacked = unpacked_epochs_.take_epoch(epoch);
+    TIDELINE_CHECK(
+        state_.apply_epoch(epoch, unpacked ? &*unpacked : nullptr, rows, [&] { has_digest_record = true; }));
     rows.flush_rows();
     row_count_ += rows.get_row_count();
     if (const Horizons& horizons = state_.get_retention().horizons; horizons.clock > previous_clock)

@@ -7,6 +7,7 @@
 #include "protocol/replication/applied_epoch_cache.h"
 #include "protocol/replication/context.h"
 #include "protocol/replication/epoch_log.h"
+#include "protocol/replication/unpacked_epoch_queue.h"
 #include "protocol/split/dominance_meter.h"
 
 namespace tideline {
@@ -49,6 +50,7 @@ class Applier {
   uint64_t get_row_count() const { return row_count_; }
   bool has_dominant_partition() const { return dominance_.is_dominated(); }
   AppliedEpochCache& get_epoch_cache() { return epoch_cache_; }
+  UnpackedEpochQueue& get_unpacked_epochs() { return unpacked_epochs_; }
   RecordId take_lowest_committed_prepare() { return state_.take_lowest_committed_prepare(); }
   size_t get_unapplied_bytes() const { return log_.get_bytes_after(applied_index_); }
   // Returns the bytes that are durable but not applied.
@@ -82,6 +84,7 @@ class Applier {
   Time next_fork_time_ = Time::min();
   std::optional<Time> store_stall_start_;
   AppliedEpochCache epoch_cache_;
+  UnpackedEpochQueue unpacked_epochs_;
   uint64_t row_count_ = 0;
   DominanceMeter dominance_;
 };

@@ -17,14 +17,19 @@ void reload_state(EpochDecoder& decoder) { TIDELINE_CHECK(decoder.decode_state(d
 std::vector<std::string> encode_and_verify(const RecordLists& epochs) {
   EpochEncoder encoder;
   EpochDecoder decoder;
+  EpochDecoder leader_decoder;
   std::vector<std::string> payloads;
   for (const std::vector<std::string>& epoch : epochs) {
     ByteBuffer records;
     for (const std::string& record : epoch) append_encoded(records, record);
-    payloads.push_back(encoder.encode_epoch({}, records));
+    std::optional<UnpackedEpoch> unpacked;
+    payloads.push_back(encoder.encode_epoch({}, records, &unpacked));
+    TIDELINE_CHECK((unpacked ? leader_decoder.adopt_epoch(*unpacked)
+                             : leader_decoder.decode_epoch(payloads.back())) == records.get_view());
     TIDELINE_CHECK(decoder.decode_epoch(payloads.back()) == records.get_view());
     if (payloads.size() == epochs.size() / 2) reload_state(decoder);
   }
+  TIDELINE_CHECK(leader_decoder.encode_state() == decoder.encode_state());
   return payloads;
 }
 

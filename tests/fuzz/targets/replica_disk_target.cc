@@ -49,7 +49,7 @@ bool run_replica_disk(std::string_view bytes) {
   RowEncoder encoder(write_batch, dominance);
   for (const std::string& payload : input.payloads) {
     const Epoch epoch{.payload = std::make_shared<const std::string>(payload)};
-    const bool is_encoded = replica_state.apply_epoch(epoch, encoder, [] {});
+    const bool is_encoded = replica_state.apply_epoch(epoch, nullptr, encoder, [] {});
     encoder.flush_rows();
     if (!state.apply_epoch(epoch, write_row, [] {}) || !is_encoded) return false;
   }
