@@ -2,8 +2,24 @@
 
 **Found by** an independent tester, which was a model. The row expired after half of its retention once the clocks were corrected. Release 0.3.0 does the same.
 
-**Cause.** A shard's clock never runs backwards, so the stamps stand still at the time when the clocks fell back. After the correction, the trusted clock catches up at twice the speed of real time.
-That is within the manual's limit on the speed of expiry, but the data does not last its retention.
+**Cause.** Stamps understate the time while the clocks are behind. After the correction, the trusted clock catches up at twice the speed of real time, and passes them early.
+The same held for stamps that stand still because a node does not know the time, and for results.
 
-**Not fixed.** The stamps understate their time, so the shard would have to log the interval in which its clock stood still, and hold its horizons below it.
-`Retention.ExpectedFailureIfHistoryIsWrittenWhileAllClocksAreBehind` shows it.
+**Fix.** A leader logs a sample of its shard's clock while the time of day is behind the trusted clock, when it jumps ahead, and when a transaction is stamped while it is unknown.
+For one retention after a sample, the horizons of history and results advance from it no faster than real time. [The decision](../decisions/late-stamps.md) has the alternatives.
+
+**Tests.** `LateStamps.*` in `tests/scenarios/retention_test.cc`, and `RetentionScheduleTest.MergedLateStampSamplesKeepEveryStampForItsRetention`.
+With three real nodes under libfaketime and a retention of 30 s, a row lasted as follows, in one run each:
+
+| Clocks | Before | After |
+|---|---|---|
+| A day behind, corrected while the nodes run | 16.8 s | 32.2 s |
+| A day behind, corrected during a restart of all nodes | 15.7 s | 31.2 s |
+| 12 s behind, corrected after the stamps had resumed | 18.4 s | 30.5 s |
+| Correct, with an outage of 8 s | 30.6 s | 30.6 s |
+
+**Cost.** Up to 16 samples in `RetentionRecord`, from cluster version 6 on. Before `finalize-upgrade`, a new leader forgets them.
+Data from before a sample expires at the latest when the sample is one retention old. Time without a leader does not count for that, and `--current-time` does not shorten it.
+
+**What remains.** Clocks that were behind for longer than their error, and are corrected while a shard has no leader, look like an outage. Its data can then expire early by at most that error, and half of the retention.
+`LateStamps.ExpectedFailureIfTheClocksAreCorrectedDuringAnOutageAfterStampsHaveResumed` shows it.

@@ -20,7 +20,7 @@ constexpr uint64_t kYear = kSecond * 365 * 86'400;
 void advance_record(uint64_t time_of_day, Duration elapsed_time, RetentionRecord& record,
                     uint64_t peer_trusted_clock = 0, uint64_t shard_clock = 0) {
   advance_trusted_clock(time_of_day, elapsed_time, record, peer_trusted_clock);
-  SampleTimer().age_samples(elapsed_time, time_of_day, record.clock_samples);
+  SampleTimer().age_samples(elapsed_time, time_of_day, record);
   advance_horizons(time_of_day, elapsed_time, std::max(shard_clock, time_of_day), record);
 }
 
@@ -163,13 +163,13 @@ TEST(RetentionScheduleTest, StampsFromTheFutureExpireByElapsedTimeWithFewSamples
 
 TEST(RetentionScheduleTest, NeitherAFastMonotonicClockNorAJumpAgesASample) {
   SampleTimer timer;
-  std::vector<ClockSample> samples(1);
-  timer.age_samples(0s, kStart, samples);
-  timer.age_samples(5s, kStart + kSecond, samples);
-  timer.age_samples(1s, kStart + kYear, samples);
-  timer.age_samples(1s, kStart + 3 * kSecond, samples);
-  timer.age_samples(1s, kStart + 4 * kSecond, samples);
-  EXPECT_EQ(samples[0].age_us, 3 * kSecond);
+  RetentionRecord record{.clock_samples = {{}}};
+  timer.age_samples(0s, kStart, record);
+  timer.age_samples(5s, kStart + kSecond, record);
+  timer.age_samples(1s, kStart + kYear, record);
+  timer.age_samples(1s, kStart + 3 * kSecond, record);
+  timer.age_samples(1s, kStart + 4 * kSecond, record);
+  EXPECT_EQ(record.clock_samples[0].age_us, 3 * kSecond);
 }
 
 TEST(RetentionScheduleTest, ClocksThatFallBackExpireNothingEarly) {
@@ -177,6 +177,21 @@ TEST(RetentionScheduleTest, ClocksThatFallBackExpireNothingEarly) {
   for (int step = 0; step < 30; ++step) advance_record(kStart - kYear, 1s, record, 0, kStart + step);
   advance_record(kStart + 30 * kSecond, 0s, record);
   EXPECT_LE(record.horizons.find_history_horizon("log/").clock, kStart - 30 * kSecond);
+}
+
+TEST(RetentionScheduleTest, MergedLateStampSamplesKeepEveryStampForItsRetention) {
+  constexpr uint64_t kDurationUs = 1000 * kSecond;
+  std::vector<ClockSample> samples;
+  // Every 10 s, the clocks jump ahead by 50 s.
+  for (uint64_t step = 0; step < 40; ++step) {
+    for (ClockSample& sample : samples) sample.age_us += 10 * kSecond;
+    EXPECT_TRUE(add_late_stamp_sample(kStart + step * 60 * kSecond, samples));
+    EXPECT_FALSE(add_late_stamp_sample(kStart + step * 60 * kSecond + 1, samples));
+    EXPECT_EQ(find_max_stamp_horizon(samples, kDurationUs), kStart + step * 10 * kSecond - kDurationUs);
+  }
+  EXPECT_EQ(samples.size(), 16);
+  for (ClockSample& sample : samples) sample.age_us += kDurationUs;
+  EXPECT_EQ(find_max_stamp_horizon(samples, kDurationUs), UINT64_MAX);
 }
 
 TEST(RetentionScheduleTest, PurgeClockFromTheFutureDelaysNoErasure) {

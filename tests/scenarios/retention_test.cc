@@ -373,18 +373,101 @@ TEST_F(Retention, CopiedHistoryIsRejectedIfAClockSampleWouldExpireItEarly) {
   EXPECT_EQ(count_rows(tokyo_wallet_.with_item("log/"), ReadMode::kStrict), 0);
 }
 
-// The row is younger than its retention. A fix replaces the last row count with 1.
-TEST_F(Retention, ExpectedFailureIfHistoryIsWrittenWhileAllClocksAreBehind) {
-  set_policy({.history = {{"history/", 2 * kRetentionUs}}});
+class LateStamps : public Retention {
+ protected:
+  static constexpr Duration kHistoryRetention = 4 * kRetention;
+
+  void SetUp() override {
+    Retention::SetUp();
+    // The cluster settles without a time of day, which causes samples.
+    run_for(kHistoryRetention);
+  }
+  void set_history_policy() { set_policy({.history = {{"history/", 4 * kRetentionUs}}}); }
+  // The second row is not on the shard that stamps the transaction.
+  void write_history() {
+    ASSERT_EQ(execute_request(kTokyo, {make_stamped_put(tokyo_wallet_.with_item("history/"), 1),
+                                       make_stamped_put(singapore_wallet_.with_item("history/"), 1)}),
+              "committed");
+    write_clock_ = get_wall_clock();
+  }
+  void expect_row_count(Duration age, size_t expected_count) {
+    run_for(Duration(write_clock_) + age - Duration(get_wall_clock()));
+    for (const Key& wallet : {tokyo_wallet_, singapore_wallet_})
+      EXPECT_EQ(count_rows(wallet.with_item("history/"), ReadMode::kStrict), expected_count);
+  }
+  void expect_full_retention() {
+    expect_row_count(kHistoryRetention - 2s, 1);
+    expect_row_count(kHistoryRetention * 3 / 2, 0);
+  }
+
+  uint64_t write_clock_ = 0;
+};
+
+TEST_F(LateStamps, HistoryLastsItsRetentionIfTheClocksAreCorrectedWhileStampsStandStill) {
+  set_history_policy();
   set_wall_clock_offsets(-24h);
-  run_for(2 * kRetention);
-  const Key history = tokyo_wallet_.with_item("history/");
-  ASSERT_EQ(execute_request(kTokyo, {make_stamped_put(history, 1)}), "committed");
+  run_for(kHistoryRetention);
+  write_history();
   set_wall_clock_offsets(0s);
-  run_for(kRetention / 2);
-  ASSERT_EQ(count_rows(history, ReadMode::kStrict), 1);
+  expect_full_retention();
+}
+
+TEST_F(LateStamps, HistoryLastsItsRetentionIfTheClocksAreCorrectedAfterStampsHaveResumed) {
+  set_history_policy();
+  set_wall_clock_offsets(-15s);
+  run_for(2 * kHistoryRetention);
+  write_history();
+  set_wall_clock_offsets(0s);
+  run_for(2s);
+  restart_all_nodes();
+  heal_and_settle();
+  expect_full_retention();
+}
+
+TEST_F(LateStamps, HistoryLastsALaterRetentionIfTheClocksAreCorrectedDuringAnOutage) {
+  set_wall_clock_offsets(-24h);
+  run_for(kHistoryRetention);
+  write_history();
+  for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+  set_wall_clock_offsets(0s);
+  heal_and_settle();
+  set_history_policy();
+  expect_full_retention();
+}
+
+TEST_F(LateStamps, HistoryLastsItsRetentionIfItIsWrittenWhileTheTimeIsUnknown) {
+  set_history_policy();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.crash_process();
+    node.forget_clock_offset();
+  }
+  run_for(kHistoryRetention);
+  for (const NodeId node : {kTokyo, kSingapore}) get_node(node).start_process();
+  run_for(10s);
+  write_history();
+  heal_and_settle();
+  expect_full_retention();
+}
+
+// The row is younger than its retention. A fix replaces the row count with 1.
+TEST_F(LateStamps, ExpectedFailureIfTheClocksAreCorrectedDuringAnOutageAfterStampsHaveResumed) {
+  set_history_policy();
+  set_wall_clock_offsets(-15s);
+  run_for(2 * kHistoryRetention);
+  write_history();
+  for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
+  set_wall_clock_offsets(0s);
+  for (SimulatedNode& node : cluster_->get_nodes()) node.start_process();
+  expect_row_count(kHistoryRetention - 2s, 0);
+}
+
+TEST_F(LateStamps, OutageWithCorrectClocksDelaysNoExpiryAfterTheCatchUp) {
+  set_history_policy();
+  write_history();
+  for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
   run_for(kRetention);
-  EXPECT_EQ(count_rows(history, ReadMode::kStrict), 0);
+  heal_and_settle();
+  expect_row_count(kHistoryRetention + 2s, 0);
 }
 
 // The id should have expired. A fix replaces the last answer with "not_found".

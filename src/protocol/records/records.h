@@ -135,17 +135,20 @@ struct RetentionRecord {
   Horizons horizons;
   // The time of day of a recent write without a request time, or 0. See RetentionKeeper.
   uint64_t untimed_write_clock = 0;
-  // These two are logged from cluster version 6 on. The limits ascend in both of their fields.
+  // These three are logged from cluster version 6 on. The limits ascend in both of their fields.
   std::vector<ErasureLimit> erasure_limits;
   // Oldest first. They date the stamps while the shard's clock is ahead of the time of day that it trusts.
   std::vector<ClockSample> clock_samples;
+  // Oldest first. Each has the shard's clock at a time when stamps may have been below the true time.
+  std::vector<ClockSample> late_stamp_samples;
 
   void visit_fields(auto& visit) {
     // No time of day is 1.
     constexpr uint8_t kVersion6Marker = 1;
     visit(settings, trusted_clock, awaited_erasure_clock, horizons);
-    if (visit.has_marker(kVersion6Marker, !erasure_limits.empty() || !clock_samples.empty()))
-      visit(erasure_limits, clock_samples);
+    if (visit.has_marker(kVersion6Marker,
+                         !erasure_limits.empty() || !clock_samples.empty() || !late_stamp_samples.empty()))
+      visit(erasure_limits, clock_samples, late_stamp_samples);
     visit(untimed_write_clock);
   }
 };

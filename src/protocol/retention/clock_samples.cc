@@ -7,16 +7,23 @@ namespace {
 
 // The gap between two samples stays below the age of the later one divided by this.
 constexpr uint64_t kAgePerGap = 4;
+// Every checkpoint has the samples, so further ones are merged into stricter ones.
+constexpr size_t kMaxLateStampSampleCount = 16;
+
+// Returns a sample that limits every horizon at least as much as `earlier` and `later` do.
+ClockSample merge_late_stamp_samples(const ClockSample& earlier, const ClockSample& later) {
+  return {std::min(earlier.clock + earlier.age_us - later.age_us, later.clock), later.age_us};
+}
 
 }  // namespace
 
-void SampleTimer::age_samples(Duration elapsed_time, uint64_t time_of_day,
-                              std::vector<ClockSample>& samples) {
+void SampleTimer::age_samples(Duration elapsed_time, uint64_t time_of_day, RetentionRecord& record) {
   if (time_of_day + kMaxClockLeadUs < time_of_day_) time_of_day_ = time_of_day;
   if (time_of_day <= time_of_day_) return;
   const uint64_t step_us = std::min<uint64_t>(elapsed_time.count(), time_of_day - time_of_day_);
   time_of_day_ = time_of_day;
-  for (ClockSample& sample : samples) sample.age_us += step_us;
+  for (ClockSample& sample : record.clock_samples) sample.age_us += step_us;
+  for (ClockSample& sample : record.late_stamp_samples) sample.age_us += step_us;
 }
 
 void add_clock_sample(uint64_t clock, std::vector<ClockSample>& samples) {
@@ -37,6 +44,29 @@ uint64_t find_sampled_horizon(const std::vector<ClockSample>& samples, uint64_t 
   const auto end = std::ranges::partition_point(
       samples, [&](const ClockSample& sample) { return sample.age_us >= min_age_us; });
   return end == samples.begin() ? 0 : std::prev(end)->clock + 1;
+}
+
+bool add_late_stamp_sample(uint64_t clock, std::vector<ClockSample>& samples) {
+  if (!samples.empty() && samples.back().age_us < kMaxClockLeadUs &&
+      std::max(clock, samples.back().clock) - std::min(clock, samples.back().clock) < kMaxClockLeadUs) {
+    samples.back() = merge_late_stamp_samples(samples.back(), {.clock = clock});
+    return false;
+  }
+  samples.push_back({.clock = clock});
+  if (samples.size() > kMaxLateStampSampleCount) {
+    samples[1] = merge_late_stamp_samples(samples[0], samples[1]);
+    samples.erase(samples.begin());
+  }
+  return true;
+}
+
+uint64_t find_max_stamp_horizon(const std::vector<ClockSample>& samples, uint64_t duration_us) {
+  uint64_t horizon = UINT64_MAX;
+  for (const ClockSample& sample : samples) {
+    if (sample.age_us < duration_us)
+      horizon = std::min(horizon, sample.clock - std::min(sample.clock, duration_us - sample.age_us));
+  }
+  return horizon;
 }
 
 }  // namespace tideline

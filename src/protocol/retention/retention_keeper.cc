@@ -37,6 +37,9 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
   adopt_settings({}, record_);
   logged_trusted_clock_ = record_.trusted_clock;
   inherited_write_clock_ = record_.untimed_write_clock;
+  last_wall_clock_ = clock_.wall_clock;
+  last_shard_clock_ = builder_.get_clock();
+  last_stamp_clock_ = clock_.highest_stamp_clock;
   check_.policy = &record_.settings.policy;
   check_.horizons = record_.horizons;
   check_.min_stamp_clock = builder_.get_clock();
@@ -98,6 +101,7 @@ void RetentionKeeper::complete_epoch() {
   if (topology_.cluster_version < kVersion6) {
     record.erasure_limits.clear();
     record.clock_samples.clear();
+    record.late_stamp_samples.clear();
   }
   builder_.append_record(record);
 }
@@ -105,7 +109,25 @@ void RetentionKeeper::complete_epoch() {
 void RetentionKeeper::update_trusted_clock() {
   const Duration elapsed_time = clock_.now - std::exchange(last_clock_update_time_, clock_.now);
   advance_trusted_clock(clock_.wall_clock, elapsed_time, record_, peer_trusted_clock_);
-  sample_timer_.age_samples(elapsed_time, clock_.wall_clock, record_.clock_samples);
+  sample_timer_.age_samples(elapsed_time, clock_.wall_clock, record_);
+  if (may_have_late_stamps(elapsed_time) &&
+      add_late_stamp_sample(last_shard_clock_, record_.late_stamp_samples)) {
+    is_record_changed_ = true;
+    // A shard whose clock stands still seals no idle epoch.
+    builder_.take_position();
+  }
+  last_wall_clock_ = clock_.wall_clock;
+  last_shard_clock_ = builder_.get_clock();
+  last_stamp_clock_ = clock_.highest_stamp_clock;
+}
+
+bool RetentionKeeper::may_have_late_stamps(Duration elapsed_time) const {
+  // Stamps stand still while the time is unknown. Without a write, an outage would cause a sample.
+  if (clock_.wall_clock == 0) return clock_.highest_stamp_clock != last_stamp_clock_;
+  // They also do while it is behind. A jump ahead may be the correction of clocks that were behind.
+  return clock_.wall_clock + kMaxClockLeadUs < record_.trusted_clock ||
+         (last_wall_clock_ != 0 &&
+          clock_.wall_clock > last_wall_clock_ + elapsed_time.count() + kMaxClockLeadUs);
 }
 
 void RetentionKeeper::advance_purge() {

@@ -46,6 +46,8 @@ class RetentionKeeper {
   void take_untimed_write();
   void record_untimed_write(Time time);
   void update_trusted_clock();
+  // True if stamps since the last update_trusted_clock, `elapsed_time` ago, may be below the true time.
+  bool may_have_late_stamps(Duration elapsed_time) const;
   void advance_purge();
   RetentionUpdate make_update() const;
   // On kPolicyShard, sends a new policy to all other shards.
@@ -74,6 +76,10 @@ class RetentionKeeper {
   std::optional<PurgeScope> waiting_purge_;
   SampleTimer sample_timer_;
   Time last_clock_update_time_;
+  // The time of day, the shard's clock and WorkerClock::highest_stamp_clock at last_clock_update_time_.
+  uint64_t last_wall_clock_ = 0;
+  uint64_t last_shard_clock_ = 0;
+  uint64_t last_stamp_clock_ = 0;
   Time last_advance_time_;
   // The time of day at last_advance_time_.
   uint64_t last_advance_clock_ = 0;

@@ -125,7 +125,8 @@ void advance_horizons(uint64_t time_of_day, Duration elapsed_time, uint64_t shar
                       RetentionRecord& record) {
   const uint64_t trusted_clock = std::min(record.trusted_clock, time_of_day);
   const auto find_stamp_horizon = [&](uint64_t duration_us) {
-    return std::max(subtract_duration(trusted_clock, duration_us),
+    return std::max(std::min(subtract_duration(trusted_clock, duration_us),
+                             find_max_stamp_horizon(record.late_stamp_samples, duration_us)),
                     find_sampled_horizon(record.clock_samples, duration_us));
   };
   const RetentionPolicy& policy = record.settings.policy;
