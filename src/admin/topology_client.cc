@@ -44,6 +44,7 @@ absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc:
                                                      uint64_t min_version, Duration timeout) {
   v1::GetTopologyRequest request;
   request.set_min_version(min_version);
+  request.set_newest_cluster_version(kNewestClusterVersion);
   v1::TopologyResponse response;
   const grpc::Status status =
       call_method(channel, &v1::TopologyAdmin::Stub::GetTopology, request, response, timeout);
@@ -249,7 +250,7 @@ void TopologyClient::wait_for_outdated_readers(Duration timeout) {
     if (entry == reports.end()) return;
     if (read_monotonic_clock() >= deadline)
       throw std::runtime_error(fmt::format(
-          "an archiver or a backup of the previous release at {} is reading from {}; upgrade it first",
+          "an archiver or a command of the previous release at {} is reading from {}; upgrade it first",
           entry->second.outdated_reader_address, entry->first));
   }
 }

@@ -8,6 +8,7 @@
 #include "storage/table/manifest.h"
 #include "support/wait_until.h"
 #include "tideline/v1/replica.grpc.pb.h"
+#include "tideline/v1/topology.grpc.pb.h"
 
 namespace tideline {
 namespace {
@@ -110,6 +111,23 @@ TEST_F(ReplicaServiceTest, AnOutdatedReaderPreventsTheSwitchAndIsRefusedAfterIt)
   EXPECT_TRUE(wait_until([&] { return read_epochs(1) == grpc::UNIMPLEMENTED; }));
   request.mutable_replica()->set_newest_cluster_version(kNextVersion);
   EXPECT_TRUE(wait_until([&] { return read_epochs(1) == grpc::OK; }));
+}
+
+// An archiver of release 0.3.0 makes no other call while its spool is full.
+TEST_F(ReplicaServiceTest, ACallerOfGetTopologyWithoutAVersionIsAnOutdatedReader) {
+  const std::shared_ptr<grpc::Channel> channel = cluster.connect_to_node(0);
+  absl::StatusOr<TopologyReport> report;
+  const auto fetch_report = [&] {
+    report = fetch_topology_report(channel, /*min_version=*/0, std::chrono::seconds(5));
+    return report.ok();
+  };
+  ASSERT_TRUE(wait_until(fetch_report));
+  EXPECT_EQ(report->outdated_reader_address, "");
+  EXPECT_TRUE(wait_until([&] {
+    v1::TopologyResponse topology;
+    return v1::TopologyAdmin::NewStub(channel)->GetTopology(make_context().get(), {}, &topology).ok() &&
+           fetch_report() && !report->outdated_reader_address.empty();
+  }));
 }
 
 TEST_F(ReplicaServiceTest, WritesACheckpointOnDemand) {

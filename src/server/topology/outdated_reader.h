@@ -1,4 +1,4 @@
-// The last archiver or backup that has read from this node, and lacks the node's newest cluster version.
+// The last archiver or command that has read from this node, and lacks the node's newest cluster version.
 // Finalizing the upgrade would stop it.
 #pragma once
 

@@ -94,7 +94,11 @@ class TopologyService final : public v1::TopologyAdmin::Service {
   grpc::Status GetTopology(grpc::ServerContext* context, const v1::GetTopologyRequest* request,
                            v1::TopologyResponse* response) override {
     grpc::Status permission = authorizer_.check_caller(*context, CertificateRole::kNode).status;
-    if (permission.ok()) describe_topology(request->min_version(), *response);
+    if (!permission.ok()) return permission;
+    // An archiver whose spool is full makes no call of the service Replica, but still follows the topology.
+    if (request->newest_cluster_version() < kNewestClusterVersion)
+      runtime_.get_outdated_reader().record_call(context->peer(), read_monotonic_clock());
+    describe_topology(request->min_version(), *response);
     return permission;
   }
 
