@@ -10,4 +10,7 @@
 
 **Test.** `PruneTest.TheAgeOfAClockInTheFutureIsThatOfItsObject`.
 
-**Cost.** While the stamps are ahead, the age is that of the last upload, so it does not show archivers that run but lag. A cluster without any write logs nothing meanwhile, so its alert fires although nothing is missing (seen after 5 s with `--max-age 5s`), and its prunes pause.
+**A remainder, fixed later.** While the stamps are ahead, the age is that of the last upload, so the alert passed beside archivers that ran but lagged without limit. An archiver that extends the log more than
+ten log intervals late now writes a failure report, which `--max-age` reports. `LagReporterTest` shows it. With real nodes a day ahead and a slow store, the alert passed before, and now fails until the uploads recover.
+
+**Cost.** While the stamps are ahead, a lag below ten log intervals, or in the first ten after an archiver's start, is not seen. A cluster without any write logs nothing meanwhile, so its alert fires although nothing is missing (seen after 5 s with `--max-age 5s`), and its prunes pause.

@@ -11,6 +11,8 @@ namespace tideline::archive {
 namespace {
 
 constexpr int kStandbyIntervalCount = 3;
+// In log intervals. It exceeds the longest standby delay.
+constexpr int kMaxLagIntervalCount = kReplicaCount * kStandbyIntervalCount + 1;
 // Longer than a call to an archive takes to fail, so that the next archiver has started by then.
 constexpr Duration kHandoverTime = std::chrono::minutes(3);
 constexpr Duration kIdleDelay = std::chrono::milliseconds(200);
@@ -36,7 +38,9 @@ ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& clie
             spooled_index_ = log.name.last_index;
             copied_clock_ = log.name.resolved_clock;
           }),
-      base_scheduler_(options, client, archive, shard) {}
+      base_scheduler_(options, client, archive, shard),
+      lag_reporter_(archive, shard, kMaxLagIntervalCount * options.log_interval),
+      catch_up_time_(read_monotonic_clock()) {}
 
 std::optional<int> ShardArchiver::find_own_rank() const {
   const std::vector<NodeId> nodes = client_.list_replicas(shard_);
@@ -79,6 +83,7 @@ Duration ShardArchiver::copy_epochs() {
     spdlog::warn("shard {} has a gap in the archive, because its replicas no longer have epoch {}", shard_,
                  *index);
   const Duration delay = copier_.copy_epochs();
+  if (delay > Duration(0)) catch_up_time_ = read_monotonic_clock();
   const LogCursor& cursor = copier_.get_cursor().value();
   spooled_index_ = copier_.get_written_index();
   base_scheduler_.record_purge_request(cursor.get_horizons().purge);
@@ -120,12 +125,13 @@ Duration ShardArchiver::upload_log() {
                                  kStandbyIntervalCount * options_.log_interval;
   if (drain_clock_ == kNoDrainClock && read_monotonic_clock() < entry->creation_time + standby_delay)
     return kIdleDelay;
-  move_to_archive(entry->name);
+  move_to_archive(*entry);
   if (!rank && handover_time_.load() == Time::max()) handover_time_ = read_monotonic_clock() + kHandoverTime;
   return Duration(0);
 }
 
-void ShardArchiver::move_to_archive(const LogName& name) {
+void ShardArchiver::move_to_archive(const Spool::Entry& entry) {
+  const LogName& name = entry.name;
   const std::vector<LogName> ranges = merge_logs(archive_.list_logs(shard_, name.first_index - 1));
   spool_.record_found_archive();
   const auto has_epochs = [&](EpochIndex first_index, EpochIndex last_index) {
@@ -136,6 +142,11 @@ void ShardArchiver::move_to_archive(const LogName& name) {
   for (const SplitName& split : spool_.get_objects().list_splits()) {
     if (split.parent == shard_ || split.child == shard_) archive_.write_split(split);
   }
+  const bool extends_log = ranges.empty() || ranges.back().last_index < name.last_index;
+  if (extends_log) {
+    lag_reporter_.record_upload(
+        name.resolved_clock, read_monotonic_clock() - std::min(entry.creation_time, catch_up_time_.load()));
+  }
   if (!has_epochs(name.first_index, name.last_index)) {
     std::optional<std::string> payload = spool_.get_objects().find_payload(name.format_name());
     if (!payload) {
@@ -145,8 +156,7 @@ void ShardArchiver::move_to_archive(const LogName& name) {
     }
     archive_.write_payload(name.format_name(), *std::move(payload));
   }
-  base_scheduler_.record_upload(name,
-                                /*extends_log=*/ranges.empty() || ranges.back().last_index < name.last_index,
+  base_scheduler_.record_upload(name, extends_log,
                                 /*follows_gap=*/!has_epochs(name.first_index - 1, name.first_index - 1));
   uploaded_clock_ = name.resolved_clock;
   spool_.remove_oldest_log(shard_);

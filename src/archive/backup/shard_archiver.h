@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/backup/base_scheduler.h"
+#include "archive/backup/lag_reporter.h"
 #include "archive/backup/log_copier.h"
 #include "archive/backup/spool.h"
 
@@ -49,7 +50,7 @@ class ShardArchiver {
   Duration copy_epochs();
   Duration drain_epochs();
   void save_position();
-  void move_to_archive(const LogName& name);
+  void move_to_archive(const Spool::Entry& entry);
 
   static constexpr uint64_t kNoDrainClock = UINT64_MAX;
 
@@ -63,6 +64,10 @@ class ShardArchiver {
   Time next_position_time_;
   std::vector<ShardId> drained_children_;
   BaseScheduler base_scheduler_;
+  // It belongs to upload_log.
+  LagReporter lag_reporter_;
+  // When the copier last had all epochs of its replica, or else when it started.
+  std::atomic<Time> catch_up_time_;
   // Set by the first upload after the shard has moved away.
   std::atomic<Time> handover_time_ = Time::max();
   std::atomic<EpochIndex> spooled_index_ = 0;

@@ -14,9 +14,11 @@ constexpr Duration kMaxEpochInterval = std::chrono::seconds(1);
 
 }  // namespace
 
+bool is_in_future(Duration time, Duration now) { return time > now + kClockTolerance; }
+
 std::optional<Duration> estimate_time(uint64_t clock, Duration modification_time, Duration now) {
   for (const Duration time : {Duration(clock), modification_time}) {
-    if (time <= now + kClockTolerance) return time;
+    if (!is_in_future(time, now)) return time;
   }
   return std::nullopt;
 }

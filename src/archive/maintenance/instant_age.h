@@ -8,6 +8,9 @@
 
 namespace tideline::archive {
 
+// True if `time` is later than a correct clock of another machine can be at `now`.
+bool is_in_future(Duration time, Duration now);
+
 // Returns the time of the instant `clock`, whose object the store has dated `modification_time`. That stands
 // in for a clock in the future. Returns none if both are in the future.
 std::optional<Duration> estimate_time(uint64_t clock, Duration modification_time, Duration now);
