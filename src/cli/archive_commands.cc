@@ -37,6 +37,8 @@ struct ArchiveStatus {
   std::vector<uint64_t> backup_clocks;
   // Of the newest restorable instant. None also if the clocks do not tell it.
   std::optional<Duration> age;
+  // `intervals` has only the instants after the bases of the newest one.
+  bool omits_old_instants = false;
   // Unreadable bases, and tasks of the archivers that keep failing.
   std::vector<std::string> problems;
 };
@@ -49,6 +51,7 @@ void print_status_json(const ArchiveStatus& status) {
                {"shard_count", status.shard_count},
                {"age_seconds", status.age ? Json(to_seconds(*status.age)) : Json()},
                {"restorable", Json::array()},
+               {"omits_old_instants", status.omits_old_instants},
                {"backups", Json::array()},
                {"problems", status.problems}};
   for (const ClockInterval& interval : status.intervals)
@@ -69,21 +72,40 @@ void print_status_text(const ArchiveStatus& status) {
                format_clock(interval.last_clock));
     gap_start = interval.last_clock + 1;
   }
+  if (status.omits_old_instants) fmt::print("earlier instants are listed without --max-age\n");
   for (const std::string& problem : status.problems) fmt::print("problem     {}\n", problem);
   if (status.age) fmt::print("the newest restorable instant is {:.1f} s old\n", to_seconds(*status.age));
+}
+
+// Keeps the instants that need only objects which the newest one needs too, unless all logs were listed.
+void omit_unlisted_instants(const Catalog& catalog, ArchiveStatus& status) {
+  if (status.intervals.empty() ||
+      std::ranges::none_of(catalog.shards, &archive::ShardCatalog::has_skipped_logs))
+    return;
+  ClockInterval interval = status.intervals.back();
+  for (const archive::RestoreSource& source : catalog.select_bases(interval.last_clock))
+    interval.first_clock = std::max(interval.first_clock, source.base.clock + 1);
+  status.intervals = {interval};
+  status.omits_old_instants = true;
 }
 
 void run_status(const MaintenanceFlags& flags) {
   const Archive archive(flags.archive.resolve_location({.retry_timeout = kStatusRetryTimeout}));
   // The time that the lists take must not count as the archive's age.
   const Duration start_time = read_wall_clock();
-  Catalog catalog = Catalog::from_archive(archive, read_log_summary(archive));
+  // Only a list shows the storage class of an object. An alert runs often, and needs only the newest instant.
+  const archive::LogSummary summary = read_log_summary(archive);
+  const bool may_hide_offline_logs = !summary.empty() && archive.get_store().has_storage_classes();
+  Catalog catalog = may_hide_offline_logs && !flags.max_age ? Catalog::from_current_summary(archive)
+                                                            : Catalog::from_archive(archive, summary);
   ArchiveStatus status{archive.get_cluster_id(), catalog.shards.size(), catalog.list_restorable_intervals(),
                        catalog.backup_clocks};
-  if (!status.intervals.empty()) {
-    status.problems = mark_unreadable_bases(archive, catalog, status.intervals.back().last_clock);
+  for (uint64_t clock = 0; !status.intervals.empty() && status.intervals.back().last_clock != clock;) {
+    clock = status.intervals.back().last_clock;
+    std::ranges::move(check_instant_objects(archive, catalog, clock), std::back_inserter(status.problems));
     status.intervals = catalog.list_restorable_intervals();
   }
+  if (may_hide_offline_logs && flags.max_age) omit_unlisted_instants(catalog, status);
   std::ranges::move(read_failure_reports(archive, start_time), std::back_inserter(status.problems));
   if (!status.intervals.empty()) {
     if (const auto time =

@@ -41,6 +41,30 @@ TEST_F(LogSummaryTest, ListsOnlyTheFirstPageAndTheLogAfterTheLastBase) {
   EXPECT_LE(check_catalog(), 6);
 }
 
+TEST_F(LogSummaryTest, ListsTheEpochRangesOfAWeekInPages) {
+  append_objects(kObjectsPerWeek, 10);
+  for (const size_t index : {0, 999, 1000, 50'000}) logs[index].is_unreadable = true;
+  const std::vector<EpochRange> ranges = list_epoch_ranges(make_lister());
+  EXPECT_THAT(ranges, SizeIs(3));
+  EXPECT_EQ(encode(ranges), encode(make_epoch_ranges(merge_logs(logs))));
+  EXPECT_EQ(request_count, 122);
+}
+
+TEST_F(LogSummaryTest, ListFromAnOlderBaseShowsAnOfflineObjectThatTheSummaryHides) {
+  append_objects(kObjectsPerWeek, 10);
+  const std::vector<EpochRange> ranges = list_epoch_ranges(make_lister());
+  const BaseName base = bases[bases.size() - 2];
+  LogName& offline_log = *std::ranges::upper_bound(logs, base.index + 100, {}, &LogName::last_index);
+  offline_log.is_unreadable = true;
+  const PartialLogList list = list_logs_partially(make_lister(), ranges, bases.back().index);
+  ShardCatalog catalog(bases, list.logs, list.skipped_ranges);
+  ASSERT_EQ(catalog.find_resolved_clock(base), clock);
+  catalog.replace_logs(base.index, make_lister()(base.index, SIZE_MAX));
+  EXPECT_EQ(catalog.find_resolved_clock(base), offline_log.resolved_clock - kObjectPeriod);
+  EXPECT_EQ(catalog.find_resolved_clock(bases.back()), clock);
+  EXPECT_EQ(catalog.skipped_ranges.back().last_index, base.index);
+}
+
 TEST_F(LogSummaryTest, FindsOldRepairedAndNewGaps) {
   append_objects(kObjectsPerWeek, 10);
   const LogName repaired_log = logs[30'000];

@@ -146,6 +146,14 @@ TEST_F(PruneTest, DeletesNoInstantAfterAllClocksHaveJumped) {
   EXPECT_THAT(archive.list_bases(0), SizeIs(3));
 }
 
+// The cluster was down for 100 hours, so all bases but the last are older than the keep period. A fix
+// replaces the count with 1.
+TEST_F(PruneTest, ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod) {
+  append_log(get_clock(-100h), 100h);
+  prune_after(100h, 40h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+}
+
 TEST_F(PruneTest, ContinuesWhileTheClustersClockWaitsForRealTime) {
   append_log(get_clock(-720h), 0h);
   const LogName name{0, 4 * kEpochCount + 51, 5 * kEpochCount, get_clock(-720h) + 1};
@@ -267,7 +275,7 @@ TEST_F(PruneTest, WritesASummaryAndDeletesTheObjectsThatItSkips) {
   }
   prune_after(0h, 100h);
   const Catalog catalog = Catalog::from_archive(archive, read_log_summary(archive));
-  EXPECT_TRUE(catalog.shards[0].has_skipped_logs);
+  EXPECT_TRUE(catalog.shards[0].has_skipped_logs());
   EXPECT_THAT(catalog.list_restorable_intervals(),
               ElementsAre(ClockInterval{get_clock(30h) + 1, get_clock(0h)}));
   prune_after(0h, 5h);

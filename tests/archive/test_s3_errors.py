@@ -80,14 +80,16 @@ def test_a_prune_keeps_the_instants_whose_objects_are_offline(cluster, server, d
     assert keys <= set(server.objects)
 
 
-@pytest.mark.xfail(strict=True, reason="the status does not list the log objects that `summary` covers")
-def test_status_with_a_summary_omits_the_instants_of_an_offline_log(cluster, server):
+@pytest.fixture
+def skipped_log_key(cluster, server, tmp_path):
+    """The key of a log object that the summary covers, between the two bases of its shard."""
+
     def list_log_keys():
         with server.lock:
             keys = sorted(key for key in server.objects if key.startswith("payments/log/"))
         return [key for key in keys if key.split("/")[2] == keys[0].split("/")[2]]
 
-    with run_archiver(cluster, URL, name="summary") as archiver, connect_client(cluster) as client:
+    with run_archiver(cluster, URL, name=tmp_path.name) as archiver, connect_client(cluster) as client:
         wait_until(lambda: read_status(URL)["restorable"])
         first_index = len(list_log_keys())
         wait_until(lambda: read_snapshot(client) and len(list_log_keys()) >= first_index + 15)
@@ -101,10 +103,34 @@ def test_status_with_a_summary_omits_the_instants_of_an_offline_log(cluster, ser
         fields[2] = str(int(fields[2]) - 1).zfill(len(fields[2]))
         server.objects[f"{directory}/{'-'.join(fields)}"] = server.objects[copied_key]
     run_tideline("archive", "prune", URL, "--keep=1h")
-    server.offline_keys = {offline_key}
+    assert "payments/summary" in server.objects
+    return offline_key
+
+
+def test_status_with_a_summary_omits_the_instants_of_an_offline_log(server, skipped_log_key):
+    online_intervals = read_status(URL)["restorable"]
+    server.offline_keys = {skipped_log_key}
     intervals = read_status(URL)["restorable"]
     del server.objects["payments/summary"]
-    assert intervals == read_status(URL)["restorable"]
+    assert online_intervals != intervals == read_status(URL)["restorable"]
+
+
+def test_an_alert_reports_only_instants_whose_logs_it_has_listed(server, skipped_log_key):
+    server.offline_keys = {skipped_log_key}
+    newest_interval = read_status(URL)["restorable"][-1]
+    status = read_status(URL, "--max-age=1h")
+    (interval,) = status["restorable"]
+    assert status["omits_old_instants"]
+    assert newest_interval["first"] <= interval["first"] <= interval["last"] == newest_interval["last"]
+
+
+def test_an_alert_lists_the_skipped_log_if_it_needs_an_older_base(server, skipped_log_key):
+    base_prefix = f"payments/base/{skipped_log_key.split('/')[2]}/"
+    last_base_key = max(key for key in server.objects if key.startswith(base_prefix))
+    server.offline_keys = {skipped_log_key, last_base_key}
+    intervals = read_status(URL, "--max-age=1h")["restorable"]
+    del server.objects["payments/summary"]
+    assert intervals[-1]["last"] == read_status(URL)["restorable"][-1]["last"]
 
 
 def test_a_stop_fails_if_the_tables_of_the_only_base_are_offline(cluster, server):

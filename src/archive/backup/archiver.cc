@@ -230,7 +230,7 @@ void Archiver::check_restorable(const std::vector<const ShardArchiver*>& shards,
   if (unverified_shards.empty()) return;
   // The catalog of the whole archive takes much longer to list.
   Catalog catalog = Catalog::from_archive(archive_, read_log_summary(archive_));
-  const std::vector<std::string> problems = mark_unreadable_bases(archive_, catalog, clock);
+  const std::vector<std::string> problems = check_instant_objects(archive_, catalog, clock);
   for (const ShardId shard : unverified_shards) {
     if (shard < catalog.shards.size() && catalog.find_base(shard, clock, clock)) continue;
     throw_error("shard {} has no base that a restore can use{}", shard,

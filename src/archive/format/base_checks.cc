@@ -76,8 +76,16 @@ std::vector<std::string> mark_unreadable_bases(const Archive& archive, Catalog& 
   }
 }
 
+std::vector<std::string> check_instant_objects(const Archive& archive, Catalog& catalog, uint64_t clock) {
+  std::vector<std::string> problems;
+  do {
+    std::ranges::move(mark_unreadable_bases(archive, catalog, clock), std::back_inserter(problems));
+  } while (catalog.list_needed_logs(archive, clock));
+  return problems;
+}
+
 std::vector<RestoreSource> select_readable_bases(const Archive& archive, Catalog& catalog, uint64_t clock) {
-  const std::vector<std::string> problems = mark_unreadable_bases(archive, catalog, clock);
+  const std::vector<std::string> problems = check_instant_objects(archive, catalog, clock);
   try {
     return catalog.select_bases(clock);
   } catch (const std::runtime_error& error) {

@@ -14,7 +14,10 @@ bool is_readable_base(const Archive& archive, const std::vector<ObjectInfo>& tab
 // and does not read them.
 std::vector<std::string> mark_unreadable_bases(const Archive& archive, Catalog& catalog, uint64_t clock);
 
-// Like Catalog::select_bases after mark_unreadable_bases. Its error names the unreadable objects.
+// Like mark_unreadable_bases, and it also lists the skipped logs that follow the bases that it selects.
+std::vector<std::string> check_instant_objects(const Archive& archive, Catalog& catalog, uint64_t clock);
+
+// Like Catalog::select_bases after check_instant_objects. Its error names the unreadable objects.
 std::vector<RestoreSource> select_readable_bases(const Archive& archive, Catalog& catalog, uint64_t clock);
 
 struct NewestInstant {

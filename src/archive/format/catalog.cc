@@ -1,6 +1,7 @@
 #include "archive/format/catalog.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "archive/archive_error.h"
@@ -54,25 +55,26 @@ std::string suggest_instant(const std::vector<ClockInterval>& intervals, uint64_
 
 }  // namespace
 
-std::vector<LogName> merge_logs(std::vector<LogName> logs) {
-  std::erase_if(logs, [](const LogName& log) { return log.is_unreadable; });
-  std::ranges::sort(logs, {}, &LogName::first_index);
-  std::vector<LogName> ranges;
-  for (const LogName& log : logs) {
-    if (ranges.empty() || log.first_index > ranges.back().last_index + 1) ranges.push_back(log);
-    ranges.back().last_index = std::max(ranges.back().last_index, log.last_index);
-    ranges.back().resolved_clock = std::max(ranges.back().resolved_clock, log.resolved_clock);
-  }
-  return ranges;
-}
-
 ShardCatalog::ShardCatalog(std::vector<BaseName> bases, std::vector<LogName> logs,
-                           const std::vector<EpochRange>& skipped_ranges)
-    : bases(std::move(bases)), logs(std::move(logs)), has_skipped_logs(!skipped_ranges.empty()) {
+                           std::vector<EpochRange> skipped_ranges)
+    : bases(std::move(bases)), logs(std::move(logs)), skipped_ranges(std::move(skipped_ranges)) {
   std::vector<LogName> parts = this->logs;
-  for (const EpochRange& range : skipped_ranges)
+  for (const EpochRange& range : this->skipped_ranges)
     parts.push_back({this->logs.front().shard, range.first_index, range.last_index});
   log_ranges = merge_logs(std::move(parts));
+}
+
+void ShardCatalog::replace_logs(EpochIndex min_last_index, const std::vector<LogName>& listed_logs) {
+  // Later objects may follow a split that the catalog lacks.
+  const EpochIndex max_last_index = logs.back().last_index;
+  std::erase_if(logs, [&](const LogName& log) { return log.last_index >= min_last_index; });
+  std::ranges::copy_if(listed_logs, std::back_inserter(logs),
+                       [&](const LogName& log) { return log.last_index <= max_last_index; });
+  std::erase_if(skipped_ranges, [&](const EpochRange& range) { return range.first_index > min_last_index; });
+  for (EpochRange& range : skipped_ranges) range.last_index = std::min(range.last_index, min_last_index);
+  const std::optional<SplitName> split = origin;
+  *this = {std::move(bases), std::move(logs), std::move(skipped_ranges)};
+  origin = split;
 }
 
 uint64_t ShardCatalog::find_resolved_clock(const BaseName& base) const {
@@ -97,7 +99,7 @@ Catalog Catalog::from_archive(const Archive& archive, const LogSummary& summary)
         shard < summary.size() && !bases.empty()
             ? list_logs_partially(archive.make_log_lister(shard), summary[shard], bases.back().index)
             : PartialLogList{archive.list_logs(shard)};
-    catalog.shards[shard] = {std::move(bases), std::move(list.logs), list.skipped_ranges};
+    catalog.shards[shard] = {std::move(bases), std::move(list.logs), std::move(list.skipped_ranges)};
   });
   // A split is written before the logs that have it, so it is listed after them.
   const std::vector<SplitName> splits = archive.list_splits();
@@ -109,13 +111,42 @@ Catalog Catalog::from_archive(const Archive& archive, const LogSummary& summary)
   return catalog;
 }
 
+Catalog Catalog::from_current_summary(const Archive& archive) {
+  LogSummary summary(archive.count_shards());
+  run_in_parallel(summary.size(), kListThreadCount, [&](size_t shard) {
+    summary[shard] = list_epoch_ranges(archive.make_log_lister(static_cast<ShardId>(shard)));
+  });
+  return from_archive(archive, summary);
+}
+
 LogSummary Catalog::make_log_summary() const {
   LogSummary summary;
-  for (const ShardCatalog& shard : shards) {
-    std::vector<EpochRange>& ranges = summary.emplace_back();
-    for (const LogName& range : shard.log_ranges) ranges.push_back({range.first_index, range.last_index});
-  }
+  for (const ShardCatalog& shard : shards) summary.push_back(make_epoch_ranges(shard.log_ranges));
   return summary;
+}
+
+bool Catalog::list_needed_logs(const Archive& archive, uint64_t clock) {
+  std::map<ShardId, EpochIndex> base_indexes;
+  const auto require_logs = [&](ShardId shard, EpochIndex base_index) {
+    if (!shards[shard].has_skipped_logs() || base_index >= shards[shard].skipped_ranges.back().last_index)
+      return;
+    EpochIndex& index = base_indexes.try_emplace(shard, base_index).first->second;
+    index = std::min(index, base_index);
+  };
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    const std::optional<BaseName> base =
+        shards[shard].exists_at(clock) ? find_base(shard, clock, clock) : std::nullopt;
+    if (!base) continue;
+    for (ShardId child = shard; child != base->shard; child = shards[child].origin.value().parent)
+      require_logs(child, 0);
+    require_logs(base->shard, base->index);
+  }
+  if (base_indexes.empty()) return false;
+  run_in_parallel(shards.size(), kListThreadCount, [&](size_t shard) {
+    if (const auto entry = base_indexes.find(static_cast<ShardId>(shard)); entry != base_indexes.end())
+      shards[shard].replace_logs(entry->second, archive.list_logs(entry->first, entry->second));
+  });
+  return true;
 }
 
 std::optional<BaseName> Catalog::find_base(ShardId shard, uint64_t base_clock,

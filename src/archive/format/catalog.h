@@ -14,16 +14,15 @@ struct ClockInterval {
   bool operator==(const ClockInterval&) const = default;
 };
 
-// Joins the readable log objects that overlap or adjoin. Each result has the highest resolved_clock of its
-// objects, and a gap separates it from the next.
-std::vector<LogName> merge_logs(std::vector<LogName> logs);
-
 struct ShardCatalog {
   ShardCatalog() = default;
   // Both are in the order in which Archive lists them.
   ShardCatalog(std::vector<BaseName> bases, std::vector<LogName> logs,
-               const std::vector<EpochRange>& skipped_ranges = {});
+               std::vector<EpochRange> skipped_ranges = {});
 
+  bool has_skipped_logs() const { return !skipped_ranges.empty(); }
+  // Needs skipped logs. Replaces them, and the listed ones, by a list that starts at `min_last_index`.
+  void replace_logs(EpochIndex min_last_index, const std::vector<LogName>& listed_logs);
   // Returns the highest clock that the consecutive epochs after `base` resolve, or 0.
   uint64_t find_resolved_clock(const BaseName& base) const;
   // The same for the first epochs of a child.
@@ -34,8 +33,8 @@ struct ShardCatalog {
   std::vector<BaseName> bases;
   std::vector<LogName> logs;
   std::vector<LogName> log_ranges;
-  // True if log_ranges has epochs whose objects are not in `logs`.
-  bool has_skipped_logs = false;
+  // The epochs of log_ranges whose objects are not in `logs`, ascending.
+  std::vector<EpochRange> skipped_ranges;
   // Of a child. Its clock is UINT64_MAX if the archive does not have that split yet.
   std::optional<SplitName> origin;
 };
@@ -51,7 +50,13 @@ struct Catalog {
   // restorable, but does not serve to read those logs.
   static Catalog from_archive(const Archive& archive, const LogSummary& summary = {});
 
+  // Like from_archive, with a summary for which it lists all logs first. So it has no outdated range, and its
+  // memory does not grow with the length of the logs.
+  static Catalog from_current_summary(const Archive& archive);
+
   LogSummary make_log_summary() const;
+  // Lists the skipped logs that a restore of `clock` would read. Returns false if there are none.
+  bool list_needed_logs(const Archive& archive, uint64_t clock);
 
   // Returns the clocks that every shard can restore, ascending and disjoint.
   std::vector<ClockInterval> list_restorable_intervals() const;

@@ -19,10 +19,42 @@ bool append_page(const LogLister& list_logs, EpochIndex min_last_index, std::vec
 
 }  // namespace
 
+std::vector<LogName> merge_logs(std::vector<LogName> logs) {
+  std::erase_if(logs, [](const LogName& log) { return log.is_unreadable; });
+  std::ranges::sort(logs, {}, &LogName::first_index);
+  std::vector<LogName> ranges;
+  for (const LogName& log : logs) {
+    if (ranges.empty() || log.first_index > ranges.back().last_index + 1) ranges.push_back(log);
+    ranges.back().last_index = std::max(ranges.back().last_index, log.last_index);
+    ranges.back().resolved_clock = std::max(ranges.back().resolved_clock, log.resolved_clock);
+  }
+  return ranges;
+}
+
+std::vector<EpochRange> make_epoch_ranges(const std::vector<LogName>& merged_logs) {
+  std::vector<EpochRange> ranges;
+  ranges.reserve(merged_logs.size());
+  for (const LogName& log : merged_logs) ranges.push_back({log.first_index, log.last_index});
+  return ranges;
+}
+
 LogSummary read_log_summary(const Archive& archive) {
   LogSummary summary;
   const std::optional<std::string> payload = archive.find_payload(kSummaryName);
   return payload && decode(*payload, summary) ? summary : LogSummary();
+}
+
+std::vector<EpochRange> list_epoch_ranges(const LogLister& list_logs) {
+  std::vector<LogName> merged_logs;
+  EpochIndex index = 0;
+  for (bool has_more = true; has_more;) {
+    std::vector<LogName> page;
+    has_more = append_page(list_logs, index, page);
+    if (has_more) index = page.back().last_index;
+    page.insert(page.end(), merged_logs.begin(), merged_logs.end());
+    merged_logs = merge_logs(std::move(page));
+  }
+  return make_epoch_ranges(merged_logs);
 }
 
 PartialLogList list_logs_partially(const LogLister& list_logs, const std::vector<EpochRange>& ranges,

@@ -1,7 +1,7 @@
 // Which epochs a prune has found in the archive. With that, a list of a long log skips most of its objects.
 //
 // Tideline deletes only the oldest objects, so a range stays valid from the first object that still exists.
-// A summary hides an object that something else has deleted from the middle of a range.
+// A summary hides an object in the middle of a range that something else has deleted or taken offline.
 #pragma once
 
 #include "archive/format/archive.h"
@@ -19,11 +19,20 @@ struct EpochRange {
   TIDELINE_FIELDS(first_index, last_index)
 };
 
+// Joins the readable log objects that overlap or adjoin. Each result has the highest resolved_clock of its
+// objects, and a gap separates it from the next.
+std::vector<LogName> merge_logs(std::vector<LogName> logs);
+std::vector<EpochRange> make_epoch_ranges(const std::vector<LogName>& merged_logs);
+
 // The consecutive epochs of each shard, indexed by ShardId. It is the payload of kSummaryName.
 using LogSummary = std::vector<std::vector<EpochRange>>;
 
 // Returns an empty summary if the object is missing or damaged.
 LogSummary read_log_summary(const Archive& archive);
+
+// Lists all of a shard's objects, one page at a time, and returns the consecutive epochs of the readable
+// ones.
+std::vector<EpochRange> list_epoch_ranges(const LogLister& list_logs);
 
 struct PartialLogList {
   std::vector<LogName> logs;

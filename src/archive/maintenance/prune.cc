@@ -126,9 +126,9 @@ class Pruner {
     try_write_summary(catalog);
     const std::vector<ClockInterval> intervals = catalog.list_restorable_intervals();
     if (intervals.empty()) return {};
-    const uint64_t cutoff_clock =
-        find_cutoff_clock(catalog.shards[0].has_skipped_logs ? archive_.list_logs(0) : catalog.shards[0].logs,
-                          intervals.back().last_clock, options_.keep_period, options_.now);
+    const uint64_t cutoff_clock = find_cutoff_clock(
+        catalog.shards[0].has_skipped_logs() ? archive_.list_logs(0) : catalog.shards[0].logs,
+        intervals.back().last_clock, options_.keep_period, options_.now);
     // An unreadable object may be retrieved or repaired, so the instants that need it are kept too.
     const Catalog online_catalog = ignore_storage_classes(catalog);
     const uint64_t oldest_clock = find_oldest_clock(online_catalog, cutoff_clock).value();
@@ -150,7 +150,7 @@ class Pruner {
     run_in_parallel(catalog.shards.size(), kRequestThreadCount, [&](size_t index) {
       const auto shard = static_cast<ShardId>(index);
       const auto oldest_index = oldest_indexes.find(shard);
-      if (catalog.shards[shard].has_skipped_logs && oldest_index != oldest_indexes.end())
+      if (catalog.shards[shard].has_skipped_logs() && oldest_index != oldest_indexes.end())
         catalog.shards[shard].logs = list_oldest_logs(archive_.make_log_lister(shard), oldest_index->second);
     });
     for (const auto& [shard, oldest_index] : oldest_indexes) {
@@ -182,7 +182,7 @@ class Pruner {
   void try_write_summary(const Catalog& catalog) {
     try {
       if (std::ranges::any_of(catalog.shards, [](const ShardCatalog& shard) {
-            return shard.has_skipped_logs || shard.logs.size() > kSummaryPageSize;
+            return shard.has_skipped_logs() || shard.logs.size() > kSummaryPageSize;
           }))
         archive_.write_payload(kSummaryName, encode(catalog.make_log_summary()));
     } catch (const std::runtime_error& error) {

@@ -53,6 +53,8 @@ class ObjectStore {
   // From now on, an absent volume must not pass for an empty store. It is recognized by the lack of the
   // object `name`, which exists.
   virtual void require_object(const std::string& name) = 0;
+  // True if any object may become offline without a request of Tideline.
+  virtual bool has_storage_classes() const { return false; }
 };
 
 // `url` is s3://BUCKET/PREFIX, file://PATH or a path. It creates nothing.

@@ -83,6 +83,8 @@ class S3Store final : public ObjectStore {
     required_name_ = name;
   }
 
+  bool has_storage_classes() const override { return true; }
+
  private:
   // Requests to an absent bucket fail by themselves, but a write to a prefix that was emptied succeeds.
   void check_required_object() {
