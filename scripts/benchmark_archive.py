@@ -28,12 +28,18 @@ CONSUMER_LIFETIME_SECONDS = 3
 # About 111,000 of 40 million accounts.
 SAMPLE_PREFIX = "virginia/~12"
 SPLIT_SHARDS = ("0", "1", "2", "3", "4")
+CONSUMER_COUNT = 24
+SITES = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
 TIME_PATTERN = re.compile(rb'\{"stamp":"([0-9a-f]{16})')
 
 
 def read_cpu_seconds(process_id: int) -> float:
     fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_memory_mebibytes(process_id: int) -> int:
+    return int(Path(f"/proc/{process_id}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
 
 
 Rows = dict[tuple[str, str], Any]
@@ -63,6 +69,7 @@ class FeedMeter:
     def __init__(self, output: IO[bytes]) -> None:
         self.delays: list[float] = []
         self.transaction_count = 0
+        self.last_stamp_time = time.time()
         self.thread = threading.Thread(target=self._read_output, args=[output], daemon=True)
         self.thread.start()
 
@@ -70,7 +77,8 @@ class FeedMeter:
         while chunk := os.read(output.fileno(), READ_BYTES):
             self.transaction_count += chunk.count(b"]}\n")
             if match := TIME_PATTERN.search(chunk, len(chunk) // 2):
-                self.delays.append(time.time() - int(match[1], 16) / 1e6)
+                self.last_stamp_time = int(match[1], 16) / 1e6
+                self.delays.append(time.time() - self.last_stamp_time)
 
 
 class Benchmark:
@@ -110,9 +118,10 @@ class Benchmark:
         if self.arguments.change_topology:
             time.sleep(WARM_UP_SECONDS)
             self.run_tideline("cluster", "add-node", "oregon", "--dir", cluster)
+            self.run_tideline("drain-node", "oregon-1", "--timeout=5m", "--dir", cluster)
             self.run_tideline("split-shard", *SPLIT_SHARDS, "--timeout=5m", "--dir", cluster)
             seconds = (datetime.now().astimezone() - self.run_start).total_seconds() - WARM_UP_SECONDS
-            print(f"  added a node and split {len(SPLIT_SHARDS)} shards in {seconds:.0f} s")
+            print(f"  replaced a node and split {len(SPLIT_SHARDS)} shards in {seconds:.0f} s")
 
     def run_payments(self, cluster: Path, observe_run: Callable[[float], None]) -> None:
         """`observe_run` is called at the start of the warm-up, with the monotonic time of its end."""
@@ -203,6 +212,39 @@ class Benchmark:
         )
         print(f"  backup: {backup_seconds:.1f} s; restore from it: {seconds:.1f} s")
 
+    def observe_consumers(self, cluster: Path, start_time: float) -> None:
+        with contextlib.ExitStack() as stack:
+            feeds, meters = [], []
+            for index in range(CONSUMER_COUNT):
+                options = [f"--consumer={index}/{CONSUMER_COUNT}", f"--site={SITES[index % len(SITES)]}"]
+                feed = stack.enter_context(self.start_tideline("feed", "--dir", cluster, *options))
+                assert feed.stdout is not None
+                feeds.append(feed)
+                meters.append(FeedMeter(feed.stdout))
+                stack.callback(meters[-1].thread.join)
+                stack.callback(feed.kill)
+            time.sleep(start_time - time.monotonic())
+            lags, ages, descriptor_counts = [], [], []
+            while time.monotonic() < start_time + self.arguments.duration - 2:
+                lags.append(time.time() - min(meter.last_stamp_time for meter in meters))
+                ages.append(self.read_restorable_age())
+                process_ids = [int(path.read_text()) for path in cluster.rglob("archiver-*.pid")]
+                descriptor_counts += [len(os.listdir(f"/proc/{process_id}/fd")) for process_id in process_ids]
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+            if any(feed.poll() is not None for feed in feeds):
+                raise SystemExit("a consumer has exited")
+            memory = max(map(read_peak_memory_mebibytes, process_ids))
+            print(
+                f"  lag of the last of {CONSUMER_COUNT} consumers: p50 {statistics.median(lags):.1f} s, "
+                f"at most {max(lags):.1f} s; restorable age at most {max(ages):.1f} s; "
+                f"an archiver has at most {memory} MiB and {max(descriptor_counts)} descriptors"
+            )
+
+    def run_consumers(self) -> None:
+        """The consumers share the feed, and read from the archivers of all sites."""
+        with self.run_cluster("source", "--archive", self.archive) as cluster:
+            self.run_payments(cluster, lambda start_time: self.observe_consumers(cluster, start_time))
+
     def export_sample(self, cluster: Path) -> tuple[str, Rows]:
         """Returns the cursor of a snapshot, and its rows under SAMPLE_PREFIX."""
         cursor_file = self.directory / "cursor"
@@ -249,12 +291,11 @@ class Benchmark:
 
     def run_import(self) -> None:
         """It loads a quarter of the accounts, each with two rows."""
-        sites = ("virginia", "oregon", "frankfurt", "tokyo", "singapore")
         account_count = self.arguments.accounts // 4
         with open(self.directory / "rows.jsonl", "w") as file:
             file.write('{"format":"tideline-export","version":1,"partition_prefix":""}\n')
             for number in range(account_count):
-                start = f'{{"partition":"{sites[number % 5]}/{number * 7919 % 10**9}","item":'
+                start = f'{{"partition":"{SITES[number % 5]}/{number * 7919 % 10**9}","item":'
                 file.write(
                     f'{start}"balance","integer":"{number}"}}\n{start}"name","bytes":"user {number}"}}\n'
                 )
@@ -265,7 +306,7 @@ class Benchmark:
 
 
 def main() -> None:
-    cases = ["plain", "backup", "ordered", "unordered", "replay", "import"]
+    cases = ["plain", "backup", "ordered", "unordered", "consumers", "replay", "import"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--program", default="build/tideline")
@@ -274,7 +315,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20, help="measured seconds")
     parser.add_argument("--fault", help="a fault of `tideline bench`, such as site-loss")
     parser.add_argument(
-        "--change-topology", action="store_true", help="add a node and split shards during the load"
+        "--change-topology", action="store_true", help="add a node, drain one and split shards under load"
     )
     arguments = parser.parse_args()
     for case in arguments.cases:
