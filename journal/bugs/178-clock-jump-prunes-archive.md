@@ -11,3 +11,5 @@
 **Test.** `PruneTest.DeletesNoInstantAfterTheClustersClockHasJumped`, `DeletesNoInstantAfterAllClocksHaveJumped`, `ContinuesWhileTheClustersClockWaitsForRealTime`, `AListOfUnusedTablesFromTheFutureDelaysNoDeletion`.
 
 **Cost.** An outage of the cluster does not count towards `--keep`.
+
+That deletes nothing early, but keeps erased values in the archive longer. Only a clock could tell an outage from a jump of all clocks. `PruneTest.ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod` shows it.

@@ -22,3 +22,6 @@ A node now sends its time only if the cluster time is known and its clock error 
 **What remains.** If the node sends no time and the consumer's clock is wrong too, the feed starts up to 10 s early, or late by the time that its request waited at the archiver.
 A consumer's clock error below the duration of the call to the node is not detected, and shifts the start by at most that error. A larger one starts the feed early by the response's travel time.
 A node notices a step of its clock only at its next comparison with the cluster time.
+
+The late start needs three faults at once, and the archiver cannot tell how long a request has waited in its socket. Starting 10 s early whenever the consumer's clock is ahead would repeat history without any pause.
+A fix needs a second exchange in all five libraries, and was not built. `StartClockTest.ExpectedFailureIfADelayedRequestHasAStartTimeFromTheFuture` shows it.

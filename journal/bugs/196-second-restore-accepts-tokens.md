@@ -11,3 +11,5 @@
 **Test.** `test_two_restores_of_one_instant_get_different_ids` in `tests/archive/test_backup.py`.
 
 **Cost.** None. An operator who reuses an id for a second restore, against the manual, is not detected: a restore never writes to its archive, and each node must be able to repeat it.
+
+`test_refuses_the_id_of_an_earlier_restore_that_has_run` is an expected failure for that. The second restore of a node has the same inputs as the first, so no check of them can refuse it.

@@ -11,3 +11,5 @@ Refusing a split only while the last child lacks a leader would not do: the chil
 **Tests.** `SplitCommandTest.RepeatFinishesAnInterruptedCommand`, `Splitting.RequestIsRepeatedUntilItIsAcknowledged`.
 
 **Cost.** One more change of the topology for each command, and a field of cluster version 6. Until `finalize-upgrade`, a repeat still splits again, and the error says not to repeat.
+
+That loses no data, and cluster version 5 has no field for the mark. `Splitting.ExpectedFailureIfARequestIsRepeatedBeforeTheUpgradeIsFinalized` shows it.

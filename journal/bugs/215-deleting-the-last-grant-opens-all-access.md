@@ -12,6 +12,8 @@ Refusing the reload was the other option. It would protect against an old file t
 
 **Wrong first fix.** It created a file in the data directory. A tester (a model) rebuilt a node, which then lacked the file and allowed every certificate. The file was also not gated on the cluster version. The same tester found that the manual omitted that `erase` needs `read`; it now says so.
 
-**Tests.** In `AccessTest`: `DeletingTheLastGrantAllowsNothingUntilTheClusterFileAllowsAll`, `RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted`, `FirstGrantsOfAnotherNodeApplyOnlyFromTheNextLoad` and `GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized`. Also `test_archiver_admits_nobody_after_the_last_grant_is_deleted` in `tests/server/test_revocation.py`.
+**Tests.** In `AccessTest`: `DeletingTheLastGrantAllowsNothingUntilTheClusterFileAllowsAll`, `RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted`, `FirstGrantsOfAnotherNodeApplyOnlyFromTheNextLoad` and `UnfinalizedAccessTest.GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized`. Also `test_archiver_admits_nobody_after_the_last_grant_is_deleted` in `tests/server/test_revocation.py`.
 
 **Cost.** One field and one version of the topology, and one setting. A cluster file that lacks its grants by mistake now refuses all clients of that node. A restart forgets the grants until the flag is stored, which needs `finalize-upgrade` and a leader of shard 0. A node that is rebuilt while no peer answers has only its cluster file until it learns the topology. One that was down for all the time that grants existed applies the flag from its next load.
+
+`UnfinalizedAccessTest.ExpectedFailureIfANodeRestartsAfterTheLastGrantIsDeleted` shows the restart before `finalize-upgrade`.

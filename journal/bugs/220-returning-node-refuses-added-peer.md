@@ -22,5 +22,7 @@ Both clusters have the same id and fingerprint, so the offer was a valid success
 | Refuse while a known peer has a link | Two nodes of a site that missed the addition together would refuse it. |
 | Only read shard 0 | It has no quorum while the new cluster's first node starts. |
 
-`TopologyTest.TopologyOfAnEarlierClusterWithTheSameIdIsRefused` checks both conditions. The first test now reloads the returning node's file.
+`ForeignTopologyTest.TopologyOfAnEarlierClusterWithTheSameIdIsRefused` checks both conditions. The first test now reloads the returning node's file.
 A returning node with an outdated file and no earlier peer stays cut off until the file is reloaded; the new node logs that advice. An earlier cluster's offer is still adopted if the new cluster's file lists all of its added nodes before their `add-node`, and shard 0 does not answer.
+
+`ForeignTopologyTest.ExpectedFailureIfTheClusterFileListsTheAddedNodeAndShard0IsDown` shows that. A fix needs a random identity that all nodes of a cluster share before its first change, which `init` cannot create on each node separately.

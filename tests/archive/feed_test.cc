@@ -118,6 +118,15 @@ TEST(StartClockTest, IsTheTimeOfTheConsumerWithinTheBoundsThatTheAgeGives) {
   EXPECT_EQ(compute_seconds(1, UINT64_MAX), 0);
 }
 
+// The consumer called at second 1000, with a clock that is 60 s ahead, and its request waited 4 s in the
+// socket of a paused archiver. A fix replaces the result with at most second 1000.
+TEST(StartClockTest, ExpectedFailureIfADelayedRequestHasAStartTimeFromTheFuture) {
+  constexpr uint64_t kSecond = 1'000'000;
+  v1::FeedRequest request;
+  request.set_start_time(1060 * kSecond);
+  EXPECT_EQ(compute_start_clock(request, 1004 * kSecond), 1004 * kSecond);
+}
+
 TEST_F(FeedTest, OnlyTheOrderedFeedWaitsForOtherShards) {
   add_writes(1, make_commit(30, 1), {make_add("b", 2)});
   seal_epoch(1, 40);

@@ -115,6 +115,15 @@ def test_two_restores_of_one_instant_get_different_ids(history, tmp_path):
     assert len({re.search(r'set cluster_id = "(.*)"', error)[1] for error in errors}) == 2
 
 
+@pytest.mark.xfail(strict=True, reason="a restore writes nothing to its archive, so no record has the id")
+def test_refuses_the_id_of_an_earlier_restore_that_has_run(history, tmp_path):
+    with run_restored_cluster(tmp_path, history[0]) as cluster:
+        cluster.run_command("put", "tokyo/a", "name", "Alice", "--timeout=120")
+        config = shutil.copy(cluster.directory / "cluster.toml", tmp_path)
+    nodes = [f"--node={site}-1" for site in SITES]
+    run_tideline("restore", "--from", history[0], "--config", config, *nodes, expected_status=1)
+
+
 @pytest.mark.parametrize("shard_count", [10, 7])
 def test_refuses_the_id_of_any_earlier_cluster_with_the_data(history, tmp_path, shard_count):
     with run_restored_cluster(tmp_path, history[0], shard_count=shard_count) as cluster:

@@ -111,6 +111,15 @@ TEST(Splitting, RequestIsRepeatedUntilItIsAcknowledged) {
   }
 }
 
+// A fix replaces the count with kShardCount + 1.
+TEST(Splitting, ExpectedFailureIfARequestIsRepeatedBeforeTheUpgradeIsFinalized) {
+  Topology topology = ModelCluster(kShardCount).topology;
+  topology.cluster_version = kVersion5;
+  ASSERT_TRUE(split_shard_once(topology, 2, kShardCount).ok());
+  ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
+  EXPECT_EQ(topology.shards.size(), kShardCount + 2);
+}
+
 TEST(Splitting, CanBeSwitchedOff) {
   ModelCluster cluster(kShardCount, {.is_splitting_enabled = false});
   cluster.log_rates[2] = 60 * kMebibyte;

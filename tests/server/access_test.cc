@@ -179,16 +179,31 @@ TEST_F(AccessTest, RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted) {
   }
 }
 
-TEST_F(AccessTest, GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized) {
-  cluster_.stop_all_nodes();
-  const ClusterConfig& config = cluster_.get_config();
-  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
-    fs::remove_all(config.nodes[node].data_directory);
-    ASSERT_TRUE(initialize_data_directory(config, node, {.newest = kVersion5}).ok());
+// The last grant of node 0 has been deleted while the cluster version is 5.
+class UnfinalizedAccessTest : public AccessTest {
+ protected:
+  UnfinalizedAccessTest() {
+    cluster_.stop_all_nodes();
+    const ClusterConfig& config = cluster_.get_config();
+    for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
+      fs::remove_all(config.nodes[node].data_directory);
+      EXPECT_TRUE(initialize_data_directory(config, node, {.newest = kVersion5}).ok());
+    }
+    cluster_.start_all_nodes();
+    EXPECT_TRUE(reload_node({.grants = {kAdminGrant}}).ok());
+    EXPECT_TRUE(reload_node({}).ok());
   }
-  cluster_.start_all_nodes();
-  ASSERT_TRUE(reload_node({.grants = {kAdminGrant}}).ok());
-  ASSERT_TRUE(reload_node({}).ok());
+};
+
+// A fix makes the call fail with PERMISSION_DENIED.
+TEST_F(UnfinalizedAccessTest, ExpectedFailureIfANodeRestartsAfterTheLastGrantIsDeleted) {
+  cluster_.stop_node(0);
+  cluster_.start_node(0);
+  EXPECT_TRUE(wait_until([&] { return describe_as_shop().ok(); }));
+}
+
+TEST_F(UnfinalizedAccessTest, GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized) {
+  const ClusterConfig& config = cluster_.get_config();
   EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
   EXPECT_EQ(read_topology(0).version, 1);
 

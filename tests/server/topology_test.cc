@@ -181,24 +181,41 @@ TEST_F(TopologyTest, NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone) {
   }));
 }
 
-TEST_F(TopologyTest, TopologyOfAnEarlierClusterWithTheSameIdIsRefused) {
-  cluster_.start_node(1);
-  const Topology initial =
-      get_value_or_throw(fetch_topology_report(cluster_.connect_to_node(1), 0, kTestTimeout))
-          .topology.value();
-  Topology foreign = initial;
-  foreign.original_fingerprint = initial.compute_fingerprint();
-  foreign.version = initial.get_next_version();
-  throw_on_error(register_node(foreign, {"new-1", "new", "127.0.0.1:1", "127.0.0.1:2", false}));
-  ASSERT_TRUE(foreign.is_successor_of(initial));
-  const auto offer_topology = [&] {
+// Only node 1 runs, and gets the topology of an earlier cluster with the same id, which had added a node.
+class ForeignTopologyTest : public TopologyTest {
+ protected:
+  ForeignTopologyTest() {
+    cluster_.start_node(1);
+    initial = get_value_or_throw(fetch_topology_report(cluster_.connect_to_node(1), 0, kTestTimeout))
+                  .topology.value();
+    foreign = initial;
+    foreign.original_fingerprint = initial.compute_fingerprint();
+    foreign.version = initial.get_next_version();
+    throw_on_error(register_node(foreign, {"new-1", "new", "127.0.0.1:1", "127.0.0.1:2", false}));
+    EXPECT_TRUE(foreign.is_successor_of(initial));
+  }
+
+  grpc::Status offer_topology() {
     v1::OfferTopologyRequest request;
     request.set_cluster_id(cluster_.get_config().cluster_id);
     request.set_topology(encode(foreign));
     v1::OfferTopologyResponse response;
     return v1::TopologyAdmin::NewStub(cluster_.connect_to_node(1))
         ->OfferTopology(make_context().get(), request, &response);
-  };
+  }
+
+  Topology initial;
+  Topology foreign;
+};
+
+// A fix replaces the version with that of `initial`.
+TEST_F(ForeignTopologyTest, ExpectedFailureIfTheClusterFileListsTheAddedNodeAndShard0IsDown) {
+  throw_on_error(cluster_.get_server(1).reload_addresses(grown_config_));
+  EXPECT_TRUE(wait_until([&] { return offer_topology().ok(); }));
+  EXPECT_EQ(fetch_topology_version(1), foreign.version);
+}
+
+TEST_F(ForeignTopologyTest, TopologyOfAnEarlierClusterWithTheSameIdIsRefused) {
   // Shard 0 has no quorum, so only the cluster file can reject the offer.
   EXPECT_THAT(offer_topology().error_message(), HasSubstr("does not list node new-1"));
   ASSERT_EQ(fetch_topology_version(1), initial.version);
