@@ -212,7 +212,17 @@ class Benchmark:
         )
         print(f"  backup: {backup_seconds:.1f} s; restore from it: {seconds:.1f} s")
 
+    def start_live_feeds(self, cluster: Path) -> None:
+        """An archiver reads all shards only from its first consumer on, and for 30 s after its last."""
+        with contextlib.ExitStack() as stack:
+            for site in SITES:
+                options = [f"--site={site}", "--prefix=unused/"]
+                stack.enter_context(self.start_tideline("feed", "--dir", cluster, *options))
+            time.sleep(CONSUMER_LIFETIME_SECONDS)
+
     def observe_consumers(self, cluster: Path, start_time: float) -> None:
+        if not self.arguments.cold_archivers:
+            self.start_live_feeds(cluster)
         with contextlib.ExitStack() as stack:
             feeds, meters = [], []
             for index in range(CONSUMER_COUNT):
@@ -225,6 +235,7 @@ class Benchmark:
                 stack.callback(feed.kill)
             time.sleep(start_time - time.monotonic())
             lags, ages, descriptor_counts = [], [], []
+            first_cpu_seconds = read_cpu_seconds(os.getpid())
             while time.monotonic() < start_time + self.arguments.duration - 2:
                 lags.append(time.time() - min(meter.last_stamp_time for meter in meters))
                 ages.append(self.read_restorable_age())
@@ -233,6 +244,12 @@ class Benchmark:
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
             if any(feed.poll() is not None for feed in feeds):
                 raise SystemExit("a consumer has exited")
+            print("  lags in s:", " ".join(f"{lag:.1f}" for lag in lags[::4]))
+            print(
+                f"  CPU seconds: archivers {sum(map(read_cpu_seconds, process_ids)):.0f}, "
+                f"consumers {sum(read_cpu_seconds(feed.pid) for feed in feeds):.0f}, "
+                f"this script {read_cpu_seconds(os.getpid()) - first_cpu_seconds:.0f}"
+            )
             memory = max(map(read_peak_memory_mebibytes, process_ids))
             print(
                 f"  lag of the last of {CONSUMER_COUNT} consumers: p50 {statistics.median(lags):.1f} s, "
@@ -317,6 +334,7 @@ def main() -> None:
     parser.add_argument(
         "--change-topology", action="store_true", help="add a node, drain one and split shards under load"
     )
+    parser.add_argument("--cold-archivers", action="store_true", help="in `consumers`, let none precede them")
     arguments = parser.parse_args()
     for case in arguments.cases:
         print(case, flush=True)
