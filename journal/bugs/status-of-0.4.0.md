@@ -8,7 +8,7 @@ Each bug's own entry has its cost. Bugs from 252 on were found by the testers (m
 | Fixed, with a remainder that its entry names | 170, 179, 207, 208, 232, 234, 244, 251, 270 |
 | Partly fixed, with an expected failure | 178, 193, 196, 200, 205, 209 (280), 215, 220, 223, 231, 281, C5 (267) |
 | Open, with an expected failure | 58, 61, 221, 248, 250, 253, 265, 266 (W6) |
-| Open, without a test | 249 |
+| Open, without a test | 249, 284 |
 | Not reproduced | U2 |
 | Not examined | A5, A7 to A14, C6, S2 to S4, U4, U8, W3, W5 |
 

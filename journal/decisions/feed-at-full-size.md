@@ -17,6 +17,16 @@ The table has the most lists and reads of one shard, over 300 random cursors in 
 
 With 256 real shards of about 150 objects and 70 ms for each request, a consumer resumed in 4.0 s, and again in 2.2 s. A real week of objects was not tried.
 
+A week was then emulated by its latency: 256 real shards with real round trips on six cores, a mock of S3 with 70 ms for each request, and a further delay in each shard's list of bases for the requests that the table adds.
+
+| Requests for each shard | Consumers that resume together | Time to the first transaction |
+|---|---|---|
+| 4, as at an even rate | 1 | 2.6, 2.3 and 2.3 s |
+| 20, the worst case | 1 | 7.0, 6.8 and 6.8 s |
+| 4 | 8 | 8.7 s |
+
+The target is 10 s. Several consumers in the worst case would miss it, by calculation, because all streams share 128 requests. [Bug 284](../bugs/284-consumers-fall-behind-at-full-load.md) has the figures of 24 consumers under load.
+
 A heartbeat without a cursor would have been simplest, but released libraries store whatever cursor a batch has. Heartbeats therefore repeat the request's cursor, or clock 0 for the oldest instant.
 
 ## Memory
