@@ -16,7 +16,7 @@ class EntryReader {
 
   const SortEntry& read_entry() {
     constexpr ptrdiff_t kBurstCount = 8;
-    constexpr ptrdiff_t kMinDistance = 24;
+    constexpr ptrdiff_t kMinDistance = 48;
     while (prefetched_end_ - next_ < kMinDistance && prefetched_end_ != end_) {
       for (ptrdiff_t count = std::min(kBurstCount, end_ - prefetched_end_); count > 0; --count)
         prefetch_buffered_row(prefetched_end_++->row);

@@ -244,8 +244,10 @@ std::span<SortEntry> BufferSorter::sort_next_bucket() {
 
 std::span<SortEntry> BufferSorter::collect_entries(const Bucket& bucket) {
   size_t count = bucket.next_entry - bucket.last_chunk->entries.data();
-  for (const auto* chunk = bucket.first_chunk; chunk != bucket.last_chunk; chunk = chunk->next)
+  for (const auto* chunk = bucket.first_chunk; chunk != bucket.last_chunk; chunk = chunk->next) {
+    prefetch_object(chunk);
     count += chunk->entries.size();
+  }
   if (count > memory_.entries.size()) {
     memory_.entries = std::vector<SortEntry>(count + count / 8);
     memory_.scratch = std::vector<SortEntry>(memory_.entries.size());

@@ -46,7 +46,9 @@ enum class RowOrder : uint8_t {
 
 // Covers a typical row without reading its size.
 inline void prefetch_buffered_row(const BufferedRow* row) {
-  for (const size_t offset : {8, 56, 104}) prefetch_memory(reinterpret_cast<const char*>(row) + offset);
+#pragma GCC unroll 3
+  for (size_t offset = 8; offset <= 104; offset += 48)
+    prefetch_memory(reinterpret_cast<const char*>(row) + offset);
 }
 
 // One pass over the rows splits them into buckets that fit the CPU's cache. Each bucket is then sorted by the

@@ -4,6 +4,8 @@ namespace tideline {
 namespace {
 
 constexpr size_t kPagesPerCodecTrial = 32;
+// After a trial in which columns beat LZ4 by far.
+constexpr size_t kPagesPerClearCodecTrial = 128;
 // LZ4 is several times slower than the other codecs, and has to be decoded as a whole.
 constexpr size_t kMinLz4SavedPercent = 15;
 // Columns of mostly random bytes are not worth their slower scans.
@@ -18,7 +20,7 @@ bool is_smaller_by(size_t percent, size_t size, size_t other_size) {
 }  // namespace
 
 std::string_view PageBuilder::finish_page() {
-  if (page_count_++ % kPagesPerCodecTrial == 0) choose_codecs();
+  if (page_count_++ == next_trial_index_) choose_codecs();
   std::string_view block = prefers_columns_ ? encode_columns() : std::string_view();
   if (block.empty()) {
     block = encode_rows(row_codec_);
@@ -39,6 +41,8 @@ void PageBuilder::choose_codecs() {
       is_smaller_by(kMinLz4SavedPercent, lz4_size, plain_size_) ? BlockCodec::kLz4 : BlockCodec::kPlain;
   const size_t column_size = encode_columns().size();
   prefers_columns_ = column_size > 0 && !is_smaller_by(kMinLz4SavedPercent, lz4_size, column_size);
+  const bool is_clear_choice = prefers_columns_ && is_smaller_by(kMinLz4SavedPercent, column_size, lz4_size);
+  next_trial_index_ += is_clear_choice ? kPagesPerClearCodecTrial : kPagesPerCodecTrial;
 }
 
 std::string_view PageBuilder::encode_rows(BlockCodec codec) {

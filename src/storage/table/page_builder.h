@@ -73,6 +73,7 @@ class PageBuilder {
   size_t last_key_size_ = 0;
 
   size_t page_count_ = 0;
+  size_t next_trial_index_ = 0;
   size_t target_plain_size_ = kTargetPageBytes;
   bool prefers_columns_ = false;
   // For the pages that do not get columns.
