@@ -1,5 +1,22 @@
 # 249: A site's outage takes other nodes over a budget of 512 MiB
 
-**Found by** an independent tester (a model): 578 to 624 MiB at 250,000/s.
+**Found by** an independent tester (a model): 578 to 624 MiB under `payments` at 250,000/s, with some payments refused 146 times in a row.
 
-**Not attempted yet.** The tester traced about 45 MiB to the epochs that leaders cache for an absent follower. The rest is not traced, and the bug has no test.
+**Causes.** A temporary sampling profile of `operator new` found only 217 of the 602 MiB live on the heap. The block pool had 168, and the program's files 31.
+[The decision](../decisions/allocator-fragmentation.md) has the measurements.
+
+| Cause | MiB | Fix | Test |
+|---|---|---|---|
+| mimalloc gave each aligned arena chunk of 16 KiB a block of 32 KiB, and a few chunks kept the pages of the failover's burst. | About 180 resident for 25 in use | Chunks have a heap of their own, which releases free pages. | `LargeBlockHeapTest.ScatteredChunks*` |
+| Leaders cached epochs for the absent follower. | 42 | A disconnected follower catches up from the log. | `EpochCache.*` |
+| The plan left nothing for partly used pages. | Up to 100 | Under 1 GiB, storage gets an eighth of the difference less. | `MemoryPlanTest.SmallBudgetLeavesMemoryForFragmentation` |
+| The sends that waited for the failover | 100 at the peak | A send counts with 4,000 instead of 2,048 bytes. The limit of 8 GiB is unchanged. | None |
+
+**The starvation.** The leaders' pool refuses no small piece, but pieces counted against a shard's guaranteed backlog. So a merchant's shard was always over its share, and started
+no transaction while the pool was full. The guarantee now covers an estimate of the shard's own part. `SmallNodeMemory.PiecesFromOtherShardsDoNotStarveTheTransactionsOfAShard` had almost all its sends refused before.
+
+**Result.** The tester's script peaks at 446 MiB instead of 613, and at 253 with a budget of 256 MiB, in one run each on twelve cores. No test runs this load on real processes.
+
+**Cost.** With 512 MiB, storage has 144 instead of 208 MiB. The node that takes over still refuses about 6% of the sends as `write_memory`, for as long as the outage lasts.
+
+**A test that was wrong.** The changed timing failed one seed of `TopologyChangeTest`, which removed an arbiter while a copy of its shard had a restored disk. `remove-node` waits until the node has no vote, and the test now does too.

@@ -103,3 +103,21 @@ exceed the limit would also be refused at every resend.
 
 A bound needs one reservation that covers all later copies of a transaction on every node that it reaches, or reference-counted buffers in all stages. Only the two above are shared.
 `SustainedLoadMemoryTest.WritesAndReads` keeps its load and its limit, so a failure is not excluded.
+
+## A hung worker under small requests
+
+One of three workers was stopped with `ptrace`, under `payments` at 20,000/s with 256 MiB. A heap profile showed what still grew:
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each batch of sends kept its whole capacity: 1 MiB a second. | From the 256th, a waiting batch is copied to its size. | `WorkerInputsTest` |
+| Link updates, disk reports and status queries piled up. | From the 256th task, the latest of each kind replaces the earlier ones. | `WorkerInputsTest` |
+| The heartbeats and stamps of the node's other workers were kept for ever. | They expire, because later ones repeat them. | `PacketBacklogTest.LocalHeartbeats*` |
+| The two packet backlogs had 32 MiB each. | The deferrable one has half. | None |
+| The other nodes kept an entry for each epoch of a whole window: 10 MiB after 50 s. | A silent follower gets at most 4,096 epochs. | None |
+
+The node had 241 and 242 MiB after 110 s, before stamps expired too. With only the first two and the last fix, it had 259 MiB after 90 s. Longer hangs were not measured.
+
+The largest reads and writes together now peaked at 224 and 223 MiB in two runs of 120 s. The appends at five sites reached 307 MiB, and stay open, as do budgets under 256 MiB.
+One reservation for each request was not built: the peak is on the nodes that store the appends, and only the pieces know their sizes. A limit of 64 MiB divided by the transaction's shard count would fit. But the
+libraries assume that appends of up to 16 MiB in all never reach a limit, so the origin would have to tell each piece whether the limit applies, in a new field.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/messages/commit.h"
 #include "protocol/messages/durability.h"
 #include "protocol/messages/status.h"
 
@@ -23,6 +24,7 @@ size_t get_memory_bytes(const PacketBatch& batch) {
 // The heartbeats in the batches that have not expired repeat the state that these messages carry.
 bool is_repeated_by_heartbeats(const Envelope& envelope) {
   return envelope.type == get_message_type<LeaderStatus>() ||
+         envelope.type == get_message_type<StampAnnouncement>() ||
          envelope.type == get_message_type<Publications>() ||
          envelope.type == get_message_type<PublicationDemand>() ||
          envelope.type == get_message_type<HotPartitionList>() ||
