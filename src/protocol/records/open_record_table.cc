@@ -20,7 +20,7 @@ size_t get_byte_count(const OpenRecordTable::SeparateRecord& record) {
 void OpenRecordTable::add_chunk(RecordId first_id) {
   if (slots_.empty()) first_id_ = first_id;
   // NOLINTNEXTLINE(modernize-avoid-c-arrays)
-  chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(kChunkBytes), first_id);
+  chunks_.push_back({std::make_unique_for_overwrite<char[]>(kChunkBytes), first_id});
   free_.begin = chunks_.back().memory.get();
   free_.end = free_.begin + kChunkBytes - kRecordPaddingBytes;
 }

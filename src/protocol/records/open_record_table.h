@@ -143,8 +143,8 @@ class OpenRecordTable {
     free_.begin = bytes + size;
     ++chunked_count_;
     chunked_bytes_ += size;
-    slots_.emplace_back(bytes, static_cast<uint16_t>(record.size()), static_cast<uint16_t>(prepare.size()),
-                        preceding_clock != 0);
+    slots_.push_back({bytes, static_cast<uint16_t>(record.size()), static_cast<uint16_t>(prepare.size()),
+                      preceding_clock != 0});
     // The next slots were last used a round trip ago.
     prefetch_memory(slots_.get_address(slots_.size() + kPrefetchBytes / sizeof(Slot)));
     copy_to_chunk(bytes, record);

@@ -16,7 +16,7 @@ class UnpackedEpochQueue {
   void add_epoch(const Epoch& logged, UnpackedEpoch epoch) {
     if (memory_bytes_ + epoch.get_memory_bytes() > kMaxMemoryBytes) return;
     memory_bytes_ += epoch.get_memory_bytes();
-    entries_.emplace_back(logged.index, logged.term, std::move(epoch));
+    entries_.push_back({logged.index, logged.term, std::move(epoch)});
   }
   // Removes the epochs up to the index of `logged`, and returns that one if it was present.
   std::optional<UnpackedEpoch> take_epoch(const Epoch& logged) {
