@@ -15,6 +15,10 @@ struct NodeLoad {
   const LoadReport* report = nullptr;
   // A move to it has recently stalled.
   bool has_stalled_move = false;
+  // It has recently lacked CPU time, so it gets a copy only if no other node can. See SlowNodeTracker.
+  bool is_avoided = false;
+  // For how long it has, or 0 if it does not at present.
+  Duration slow_duration{0};
 
   bool is_reporting() const { return report != nullptr && presence <= Presence::kOnProbation; }
   bool can_receive_copies() const {

@@ -98,6 +98,7 @@ ControllerStep Controller::plan_step(const Topology& topology, Time now) {
   ClusterLoad load = merge_reports(topology, now);
   move_tracker_.record_sample(topology, load, now);
   rate_history_.record_sample(topology, load, now);
+  slow_nodes_.record_sample(topology, load, now);
   ControllerStep step{topology};
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     if (!topology.shards[shard].is_moving() || load.shards[shard].leader == kNoNode) continue;
@@ -153,6 +154,7 @@ ClusterLoad Controller::merge_reports(const Topology& topology, Time now) const 
   }
   ClusterLoad load(topology, std::move(nodes));
   rate_history_.apply_rates(load);
+  slow_nodes_.apply_states(load, now);
   return load;
 }
 

@@ -12,6 +12,7 @@
 #include "controller/move_planner.h"
 #include "controller/move_tracker.h"
 #include "controller/rate_history.h"
+#include "controller/slow_node_tracker.h"
 #include "controller/split_planner.h"
 
 namespace tideline {
@@ -64,6 +65,7 @@ class Controller {
   std::map<NodeId, ReceivedReport> reports_;
   MoveTracker move_tracker_;
   RateHistory rate_history_;
+  SlowNodeTracker slow_nodes_;
   SplitPlanner split_planner_{options_};
   // Until when a node gets no new copy, after a move to it has stalled.
   std::map<NodeId, Time> exclusion_ends_;

@@ -58,12 +58,15 @@ struct LoadReport {
   std::vector<ReplicaLoad> replicas;
   // The shards of which one partition has most of the writes. Requires kVersion6.
   std::vector<ShardId> dominated_shards;
+  // WakeDelayMeter::get_average, or 0 if it is not measured. Requires kVersion6.
+  uint32_t wake_delay_us = 0;
 
   // A report is the end of its message.
   void visit_fields(auto& visit) {
     visit(topology_version, worker_count, spare_disk_bytes, is_impaired, is_overloaded, round_trips_ms,
           replicas);
-    if (visit.has_trailing_field(!dominated_shards.empty())) visit(dominated_shards);
+    if (visit.has_trailing_field(!dominated_shards.empty() || wake_delay_us > 0)) visit(dominated_shards);
+    if (visit.has_trailing_field(wake_delay_us > 0)) visit(wake_delay_us);
   }
 };
 

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "controller/site_balance.h"
+#include "controller/slow_node_tracker.h"
 #include "model/placement_change.h"
 
 namespace tideline {
@@ -14,6 +15,9 @@ namespace {
 constexpr uint64_t kSpaceFactor = 2;
 // Sites whose round trips differ by less are equally near, so that their load decides.
 constexpr uint32_t kRoundTripResolutionMs = 20;
+// A copy leaves a slow node only once that has been slow for as long as the move takes at this rate. So a
+// move that proves needless at most doubles the disturbance.
+constexpr uint64_t kMoveBytesPerSecond = 64 << 20;
 
 class MovePlanner {
  public:
@@ -40,6 +44,8 @@ class MovePlanner {
     for (const MoveReason reason : {MoveReason::kRepair, MoveReason::kRelocate, MoveReason::kDrain}) {
       for (const ShardId shard : shards) plan_evacuation(shard, reason);
     }
+    for (NodeId node = 0; options_.is_balancing_enabled && node < nodes_.size(); ++node)
+      plan_moves_from_slow_node(node);
     if (options_.is_balancing_enabled && is_cluster_stable(plan_.topology, load_)) {
       for (const ShardId shard : shards) plan_return(shard);
       for (SiteId site = 0; site < site_nodes_.size(); ++site) plan_balancing(site);
@@ -115,7 +121,8 @@ class MovePlanner {
     return std::ranges::min(candidates, {}, [&](NodeId node) {
       const bool is_preferred = std::ranges::count(preferred_sites, get_site(node)) > 0;
       return std::tuple(get_shard(shard).may_hold_copy(node), !is_preferred,
-                        is_preferred ? 0 : measure_distance(shard, source, node), !has_free_slot(node),
+                        is_preferred ? 0 : measure_distance(shard, source, node),
+                        load_.nodes[node].is_avoided, !has_free_slot(node),
                         balance_.rate_target(shard, index, node));
     });
   }
@@ -143,6 +150,35 @@ class MovePlanner {
     }
   }
 
+  // Leaders leave first, and the busiest of them first.
+  void plan_moves_from_slow_node(NodeId source) {
+    const NodeLoad& source_load = load_.nodes[source];
+    if (source_load.slow_duration == Duration(0) || source_load.report == nullptr) return;
+    const auto get_index = [&](ShardId shard) { return plan_.topology.find_replica_index(shard, source); };
+    std::vector<ShardId> shards;
+    for (ShardId shard = 0; shard < load_.shards.size(); ++shard) {
+      const std::chrono::seconds move_duration(load_.shards[shard].stored_bytes / kMoveBytesPerSecond);
+      if (get_index(shard) >= 0 && !get_shard(shard).is_pinned && source_load.slow_duration >= move_duration)
+        shards.push_back(shard);
+    }
+    std::ranges::stable_sort(shards, std::greater(), [&](ShardId shard) {
+      return std::pair(-get_index(shard), load_.shards[shard].log_rate);
+    });
+    for (const ShardId shard : shards) {
+      if (!can_start_optional_move(shard)) continue;
+      std::vector<NodeId> targets = site_nodes_[get_site(source)];
+      std::erase_if(targets, [&](NodeId node) {
+        return !can_receive(shard, source, node) || load_.nodes[node].is_avoided ||
+               !is_much_slower(*source_load.report, *load_.nodes[node].report);
+      });
+      if (targets.empty()) continue;
+      // Another target with a free slot would need a second move, for the balance.
+      const NodeId target = std::ranges::min(
+          targets, {}, [&](NodeId node) { return balance_.rate_target(shard, get_index(shard), node); });
+      if (has_free_slot(target)) start_move({shard, source, target, MoveReason::kSlowNode});
+    }
+  }
+
   void plan_return(ShardId shard) {
     const ReplicaNodes replicas = get_shard(shard).replicas;
     const std::vector<SiteId>& preferred_sites = get_shard(shard).preferred_sites;
@@ -163,8 +199,8 @@ class MovePlanner {
     std::vector<std::pair<ShardId, int>> copies;
     for (ShardId shard = 0; shard < load_.shards.size(); ++shard) {
       for (int index = 0; index < kReplicaCount && !get_shard(shard).is_pinned; ++index) {
-        const Topology::Node& node = plan_.topology.nodes[get_shard(shard).replicas[index]];
-        if (node.site == site && !node.is_draining && !node.is_dedicated) copies.emplace_back(shard, index);
+        const NodeId node = get_shard(shard).replicas[index];
+        if (get_site(node) == site && balance_.has_share(node)) copies.emplace_back(shard, index);
       }
     }
     while (const std::optional<PlannedMove> move = find_best_move(site, copies)) {
@@ -181,6 +217,7 @@ class MovePlanner {
       if (!can_start_optional_move(shard)) continue;
       const NodeId source = get_shard(shard).replicas[index];
       for (const NodeId target : site_nodes_[site]) {
+        if (!balance_.has_share(target)) continue;
         const double gain = balance_.rate_move(shard, index, target);
         if (gain <= best_gain || !can_receive(shard, source, target) || !has_free_slot(target)) continue;
         best_gain = gain;
@@ -217,7 +254,7 @@ class MovePlanner {
 }  // namespace
 
 std::string_view get_name(MoveReason reason) {
-  constexpr std::array kNames = {"repair", "relocate", "drain", "return", "balance"};
+  constexpr std::array kNames = {"repair", "relocate", "drain", "slow_node", "return", "balance"};
   return kNames.at(static_cast<size_t>(reason));
 }
 

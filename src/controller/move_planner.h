@@ -17,6 +17,8 @@ enum class MoveReason : uint8_t {
   // The source is at a site that the shard may not use.
   kRelocate,
   kDrain,
+  // The source lacks CPU time, and the target at its site does not.
+  kSlowNode,
   // The target is at a preferred site of the shard, which a repair or a drain had left.
   kReturn,
   kBalance,

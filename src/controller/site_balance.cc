@@ -17,6 +17,10 @@ constexpr double kFullDiskWeight = 64;
 // fair share. A factor of 1 would only reverse the difference.
 constexpr double kMinDifferenceFactor = 1.5;
 constexpr double kMinRelativeDifference = 0.08;
+// The counts of leaders decide only for nodes whose disks are less full. A move for the counts leaves its
+// target below the lower limit, so that no move for disk space reverses it.
+constexpr double kMaxSourceDiskUse = 0.5;
+constexpr double kMaxTargetDiskUse = 0.4;
 
 }  // namespace
 
@@ -25,19 +29,38 @@ SiteBalance::SiteBalance(const Topology& topology, const ClusterLoad& load)
       load_(load),
       loads_(topology.nodes.size()),
       fair_shares_(topology.nodes.size(), {1, 1, 1, 1}),
-      weights_(topology.nodes.size()) {
+      weights_(topology.nodes.size()),
+      disk_bytes_(topology.nodes.size(), 1) {
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) add_shard(shard);
   std::vector<std::vector<NodeId>> site_nodes(topology.sites.size());
   for (NodeId id = 0; id < topology.nodes.size(); ++id) {
-    const Topology::Node& node = topology.nodes[id];
-    if (node.is_active() && !node.is_draining && !node.is_dedicated && load.nodes[id].report != nullptr)
-      site_nodes[node.site].push_back(id);
+    if (has_share(id)) site_nodes[topology.nodes[id].site].push_back(id);
   }
   for (const std::vector<NodeId>& nodes : site_nodes) compute_shares(nodes);
 }
 
+bool SiteBalance::has_share(NodeId node) const {
+  const Topology::Node& entry = topology_.nodes[node];
+  return entry.is_active() && !entry.is_draining && !entry.is_dedicated &&
+         load_.nodes[node].report != nullptr && !load_.nodes[node].is_avoided;
+}
+
+int SiteBalance::rate_leader_counts(ShardId shard, NodeId source, NodeId target) const {
+  // The fair shares are proportional to the worker counts, which make these products exact.
+  const auto get_worker_count = [&](NodeId node) {
+    return std::max(load_.nodes[node].report->worker_count, 1U);
+  };
+  const double decrease = (2 * loads_[source][kLeaders] - 1) * get_worker_count(target);
+  const double increase = (2 * loads_[target][kLeaders] + 1) * get_worker_count(source);
+  if (increase > decrease) return loads_[source][kBytes] < kMaxSourceDiskUse * disk_bytes_[source] ? -1 : 0;
+  const double target_bytes = loads_[target][kBytes] + static_cast<double>(load_.shards[shard].stored_bytes);
+  return increase < decrease && target_bytes < kMaxTargetDiskUse * disk_bytes_[target] ? 1 : 0;
+}
+
 double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) const {
   const NodeId source = topology_.shards[shard].replicas[replica_index];
+  const int leader_rating = replica_index == 0 ? rate_leader_counts(shard, source, target) : 0;
+  if (leader_rating < 0) return 0;
   const Vector copy = measure_copy(shard, replica_index);
   double gain = 0;
   double weighted_size = 0;
@@ -54,7 +77,9 @@ double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) c
     weighted_difference += weights_[target][dimension] * size * difference;
   }
   // By the gain alone, leaders would move first, and even out the work before any follower has moved.
-  return gain > 0 ? weighted_difference / weighted_size : 0;
+  if (gain > 0) return weighted_difference / weighted_size;
+  // A move for the counts alone comes last, and takes the leader that unbalances the rest least.
+  return leader_rating > 0 ? kMinRelativeDifference / (1 - gain) : 0;
 }
 
 double SiteBalance::rate_target(ShardId shard, int replica_index, NodeId target) const {
@@ -96,6 +121,7 @@ void SiteBalance::compute_shares(const std::vector<NodeId>& site_nodes) {
     const double worker_count = std::max<uint32_t>(report.worker_count, 1);
     Vector& capacity = fair_shares_[node];
     capacity = {worker_count, worker_count, worker_count, static_cast<double>(disk_bytes)};
+    disk_bytes_[node] = capacity[kBytes];
     max_disk_use = std::max(max_disk_use, std::min(loads_[node][kBytes] / capacity[kBytes], 1.0));
     for (int dimension = 0; dimension < kDimensionCount; ++dimension) {
       total_load[dimension] += loads_[node][dimension];

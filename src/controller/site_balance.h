@@ -1,8 +1,9 @@
 // Measures how unevenly the nodes of each site are loaded, and rates a move by its effect on that.
 //
 // The imbalance of a site is a weighted sum of the squares of its nodes' loads, each relative to the node's
-// fair share, over four dimensions. Every move that rate_move favors lowers that sum, so moves cannot cycle
-// while the loads of the shards are steady.
+// fair share, over four dimensions. While the disks have space, the counts of leaders rank before that sum.
+// Every move that rate_move favors lowers one of the two, so moves cannot cycle while the loads of the shards
+// are steady.
 #pragma once
 
 #include <array>
@@ -16,6 +17,9 @@ class SiteBalance {
  public:
   // Counts the desired copies of `topology`. Both arguments must outlive this object.
   SiteBalance(const Topology& topology, const ClusterLoad& load);
+
+  // False for a node that balancing neither takes copies from nor gives any to.
+  bool has_share(NodeId node) const;
 
   // Adds the desired copies of `shard` to their nodes' loads, or subtracts them.
   void add_shard(ShardId shard) { scale_shard(shard, 1); }
@@ -32,6 +36,9 @@ class SiteBalance {
   using Vector = std::array<double, kDimensionCount>;
 
   Vector measure_copy(ShardId shard, int replica_index) const;
+  // Returns 1 if one leader's move evens out the counts of leaders, -1 if it does the opposite, and otherwise
+  // 0.
+  int rate_leader_counts(ShardId shard, NodeId source, NodeId target) const;
   void scale_shard(ShardId shard, double factor);
   void compute_shares(const std::vector<NodeId>& site_nodes);
 
@@ -41,6 +48,7 @@ class SiteBalance {
   std::vector<Vector> loads_;
   std::vector<Vector> fair_shares_;
   std::vector<Vector> weights_;
+  std::vector<double> disk_bytes_;
 };
 
 }  // namespace tideline

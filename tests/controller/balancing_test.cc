@@ -114,6 +114,27 @@ TEST(Balancing, EvensUnevenWorkAndIgnoresItsNoise) {
   }
 }
 
+TEST(Balancing, KeepsTheLeaderCountsOfASiteWithinOneUnderUnevenWork) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    ModelCluster cluster(80);
+    for (ShardId shard = 0; shard < 80; ++shard)
+      cluster.log_rates[shard] = (random.draw_chance(12) ? 6 : 1) * kMebibyte;
+    for (uint64_t count = 0; count <= seed % 3; ++count) add_node_to_each_site(cluster);
+    cluster.run_for(3min);
+    const auto& nodes = cluster.topology.nodes;
+    for (NodeId node = 0; node < nodes.size(); ++node) {
+      for (NodeId other = 0; other < nodes.size(); ++other) {
+        if (nodes[node].site != nodes[other].site) continue;
+        EXPECT_LE(cluster.count_leaders(node), cluster.count_leaders(other) + 1) << "seed " << seed;
+      }
+    }
+    cluster.changes.clear();
+    cluster.run_for(1min);
+    EXPECT_THAT(cluster.changes, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(Balancing, LeavesTheDefaultPlacementAlone) {
   ModelCluster cluster(64);
   cluster.log_rates[7] = 100 * kMebibyte;

@@ -100,7 +100,8 @@ LoadReport ModelCluster::make_report(NodeId node) {
   LoadReport report{.topology_version = topology.version,
                     .spare_disk_bytes = disk_bytes.contains(node) ? disk_bytes[node] : kDefaultDiskBytes,
                     .is_overloaded = overloaded_nodes.contains(node),
-                    .dominated_shards = dominated_shards};
+                    .dominated_shards = dominated_shards,
+                    .wake_delay_us = wake_delays_us.contains(node) ? wake_delays_us[node] : 200};
   static const std::vector<SiteConfig> sites = make_default_sites();
   for (const Duration round_trip : sites[topology.nodes[node].site].round_trips)
     report.round_trips_ms.push_back(round_trip / std::chrono::milliseconds(1));

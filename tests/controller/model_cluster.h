@@ -39,6 +39,8 @@ class ModelCluster {
   std::set<NodeId> blocked_nodes;
   std::vector<ShardId> dominated_shards;
   std::map<NodeId, uint64_t> disk_bytes;
+  // The default is that of a quiet machine.
+  std::map<NodeId, uint32_t> wake_delays_us;
   std::map<ShardId, NodeId> arbiters;
   std::map<ShardId, uint64_t> log_rates;
   std::map<ShardId, uint64_t> stored_bytes;

@@ -37,6 +37,12 @@ bool has_pending_step(const Topology& topology) {
          });
 }
 
+// The controller compares the delay only within a site.
+bool needs_wake_delay(const Topology& topology, NodeId node) {
+  return topology.cluster_version >= kVersion6 &&
+         std::ranges::count(topology.nodes, topology.nodes[node].site, &Topology::Node::site) > 1;
+}
+
 // No node counts as absent while `own_node` has no link to another site, since the fault is then its own.
 std::vector<bool> list_absent_nodes(const Topology& topology, NodeId own_node,
                                     const std::vector<LinkState>& links,
@@ -79,8 +85,19 @@ void ControllerThread::run_loop(const std::stop_token& stop_token) {
       run_iteration(*runtime_.get_topology_cache().get_applied_topology());
     const Duration interval =
         has_pending_step(*runtime_.get_current_topology()) ? kBusyInterval : kIdleInterval;
-    std::unique_lock lock(mutex_);
-    stop_condition_.wait_for(lock, stop_token, interval, [] { return false; });
+    wait_until(read_monotonic_clock() + interval, stop_token);
+  }
+}
+
+void ControllerThread::wait_until(Time end_time, const std::stop_token& stop_token) {
+  const bool is_measuring = needs_wake_delay(*runtime_.get_current_topology(), node_);
+  std::unique_lock lock(mutex_);
+  for (Time now = read_monotonic_clock(); now < end_time && !stop_token.stop_requested();) {
+    const Duration timeout = is_measuring ? WakeDelayMeter::kSampleInterval : end_time - now;
+    stop_condition_.wait_for(lock, stop_token, timeout, [] { return false; });
+    const Time deadline = now + timeout;
+    now = read_monotonic_clock();
+    if (is_measuring) wake_delay_.record_sample(now - deadline);
   }
 }
 
@@ -90,6 +107,7 @@ void ControllerThread::run_iteration(const Topology& topology) {
   const std::vector<LinkState> links = runtime_.get_peer_exchange().get_links();
   const NodeId controller_node = (*workers)[runtime_.get_worker_index(0)].shards[0].leader;
   LoadReport report = reporter_.make_report(topology, *workers, links, read_monotonic_clock());
+  report.wake_delay_us = static_cast<uint32_t>(wake_delay_.get_average() / std::chrono::microseconds(1));
   if (controller_node != node_ && controller_node < links.size()) {
     const LinkState& link = links[controller_node];
     runtime_.get_peer_exchange().send_load_report(

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "controller/controller.h"
+#include "controller/wake_delay_meter.h"
 #include "server/topology/load_reporter.h"
 #include "server/topology/topology_changer.h"
 
@@ -24,6 +25,8 @@ class ControllerThread {
 
  private:
   void run_loop(const std::stop_token& stop_token);
+  // Measures `wake_delay_` meanwhile.
+  void wait_until(Time end_time, const std::stop_token& stop_token);
   void run_iteration(const Topology& topology);
   // Returns the next topology, if this node is `controller_node` and has a change to make.
   std::optional<ControllerStep> run_controller(const Topology& topology, NodeId controller_node,
@@ -43,6 +46,7 @@ class ControllerThread {
   const Authorizer& authorizer_;
   const NodeId node_;
   LoadReporter reporter_;
+  WakeDelayMeter wake_delay_;
   // The links at the last iteration.
   std::vector<LinkState> previous_links_;
   Time next_read_time_ = Time::min();

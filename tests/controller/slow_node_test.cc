@@ -1,0 +1,110 @@
+// A node that lacks CPU time gives its copies to the other nodes of its site.
+#include <gmock/gmock.h>
+
+#include "controller/model_cluster.h"
+#include "controller/wake_delay_meter.h"
+
+namespace tideline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMebibyte = 1 << 20;
+constexpr uint32_t kSlowDelayUs = 2000;
+
+class SlowNodeTest : public testing::Test {
+ protected:
+  // Tokyo has four nodes, each with 4 leaders and about 12 copies.
+  SlowNodeTest() {
+    for (int count = 0; count < 3; ++count) nodes_.push_back(cluster_.add_node("tokyo"));
+    for (ShardId shard = 0; shard < 80; ++shard) cluster_.log_rates[shard] = kMebibyte;
+    cluster_.run_for(2min);
+    cluster_.changes.clear();
+  }
+
+  size_t count_copies(int index) const { return cluster_.topology.count_replicas(nodes_[index]); }
+  void make_slow(int index, Duration duration) {
+    cluster_.wake_delays_us[nodes_[index]] = kSlowDelayUs;
+    cluster_.run_for(duration);
+    cluster_.wake_delays_us.erase(nodes_[index]);
+  }
+
+  ModelCluster cluster_{80};
+  std::vector<NodeId> nodes_{cluster_.get_node("tokyo-1")};
+};
+
+TEST_F(SlowNodeTest, MovesTheBusiestLeaderFirstAndThenEachCopyOnce) {
+  const size_t copy_count = count_copies(0);
+  ShardId busiest_shard = 79;
+  while (cluster_.topology.shards[busiest_shard].replicas[0] != nodes_[0]) busiest_shard = busiest_shard - 1;
+  cluster_.log_rates[busiest_shard] += kMebibyte / 10;
+  make_slow(0, 40s);
+  ASSERT_THAT(cluster_.changes, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(cluster_.changes[0], testing::StartsWith("moving shard " + std::to_string(busiest_shard) +
+                                                       " from tokyo-1 to tokyo-"));
+  EXPECT_EQ(count_copies(0), 0);
+  EXPECT_EQ(cluster_.count_changes("(slow_node)"), copy_count);
+  EXPECT_EQ(cluster_.count_changes("(balance)"), 0);
+  EXPECT_THAT(cluster_.get_status().queued_moves, testing::IsEmpty());
+}
+
+TEST_F(SlowNodeTest, ReturnsTheCopiesAfterABackoffThatDoubles) {
+  for (const Duration backoff : {4min, 8min, 16min}) {
+    make_slow(0, 1min);
+    cluster_.run_for(backoff - 5s);
+    EXPECT_EQ(count_copies(0), 0);
+    cluster_.run_for(1min);
+    EXPECT_EQ(cluster_.count_leaders(nodes_[0]), 4);
+  }
+}
+
+TEST_F(SlowNodeTest, IgnoresShortBursts) {
+  for (int count = 0; count < 20; ++count) {
+    make_slow(0, 3s);
+    cluster_.run_for(4s);
+  }
+  EXPECT_THAT(cluster_.changes, testing::IsEmpty());
+}
+
+TEST_F(SlowNodeTest, IgnoresASiteThatIsIdleOrSlowThroughout) {
+  for (const NodeId node : nodes_) cluster_.wake_delays_us[node] = kSlowDelayUs * (node == nodes_[0] ? 2 : 1);
+  cluster_.run_for(1min);
+  cluster_.wake_delays_us.clear();
+  cluster_.log_rates.clear();
+  make_slow(0, 1min);
+  EXPECT_THAT(cluster_.changes, testing::IsEmpty());
+}
+
+TEST_F(SlowNodeTest, MovesALargeCopyOnlyAfterAsLongAsTheMoveTakes) {
+  for (ShardId shard = 0; shard < 80; ++shard) cluster_.stored_bytes[shard] = 6400 * kMebibyte;
+  make_slow(0, 95s);
+  EXPECT_EQ(cluster_.count_changes("(slow_node)"), 0);
+  make_slow(0, 40s);
+  EXPECT_EQ(count_copies(0), 0);
+}
+
+TEST_F(SlowNodeTest, KeepsHalfOfTheSiteInUse) {
+  for (int index = 0; index < 3; ++index) make_slow(index, 70s);
+  EXPECT_GT(count_copies(0), 0);
+  EXPECT_EQ(count_copies(1), 0);
+  EXPECT_EQ(count_copies(2), 0);
+}
+
+TEST_F(SlowNodeTest, StillRepairsToASlowNodeIfNoOtherCanTakeTheCopies) {
+  make_slow(0, 1min);
+  for (int index = 1; index < 4; ++index) cluster_.topology.nodes[nodes_[index]].is_draining = true;
+  cluster_.run_for(2min);
+  EXPECT_EQ(cluster_.count_leaders(nodes_[0]), 16);
+}
+
+TEST(WakeDelayMeter, FollowsRepeatedDelaysButNotOneLongPause) {
+  WakeDelayMeter meter;
+  meter.record_sample(1min);
+  EXPECT_LT(meter.get_average(), 2ms);
+  for (int count = 0; count < 500; ++count) meter.record_sample(count % 2 == 0 ? 0ms : 10ms);
+  EXPECT_GT(meter.get_average(), 4ms);
+  EXPECT_LT(meter.get_average(), 6ms);
+}
+
+}  // namespace
+}  // namespace tideline
