@@ -181,7 +181,8 @@ class UdpTransport final : public Transport {
     links_.resize(options_.nodes.size());
     for (size_t peer = 0; peer < links_.size(); ++peer) {
       if (peer != options_.node && !links_[peer])
-        links_[peer] = std::make_unique<PeerLink>(options_, peer, make_key_exchange_, hello_limiter_);
+        links_[peer] =
+            std::make_unique<PeerLink>(options_, peer, make_key_exchange_, hello_limiter_, uplink_pacer_);
     }
   }
 
@@ -360,6 +361,7 @@ class UdpTransport final : public Transport {
   BatchWriter writer_{socket_,
                       [this](const SocketAddress& address, int error) { record_send_error(address, error); }};
   HelloLimiter hello_limiter_ = make_hello_limiter();
+  UplinkPacer uplink_pacer_;
   std::vector<std::unique_ptr<PeerLink>> links_;
   std::vector<SocketAddress> destinations_;
   std::vector<OutgoingFrame> collected_frames_;

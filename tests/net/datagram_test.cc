@@ -112,8 +112,9 @@ TEST(MalformedInputTest, SessionSurvivesMutatedDatagrams) {
   const KeyExchangeFactory factory =
       make_key_exchange_factory(pair.get_options(0), pair.get_options(0).tls).value();
   for (int round = 0; round < 100; ++round) {
+    UplinkPacer uplink_pacer;
     Session session(pair.get_options(0), 1, {0, make_checksum_protection(), make_checksum_protection()},
-                    statistics);
+                    uplink_pacer, statistics);
     HelloLimiter hello_limiter;
     Handshaker handshaker(pair.get_options(0), 1, factory, hello_limiter, statistics);
     Time now{1000s};

@@ -38,8 +38,8 @@ void LinkPair::start_node(NodeId node) {
   Node& state = nodes_[node];
   state.make_key_exchange = make_key_exchange_factory(state.options, state.options.tls).value();
   state.hello_limiter = {};
-  state.link =
-      std::make_unique<PeerLink>(state.options, 1 - node, state.make_key_exchange, state.hello_limiter);
+  state.link = std::make_unique<PeerLink>(state.options, 1 - node, state.make_key_exchange,
+                                          state.hello_limiter, *state.uplink_pacer);
 }
 
 void LinkPair::connect_nodes() {

@@ -23,6 +23,8 @@ class LinkPair {
 
   // These take effect when the node next starts.
   TransportOptions& get_options(NodeId node) { return nodes_[node].options; }
+  // Node 0 then stands for the same machine as node 0 of `other`.
+  void share_uplink_pacer(const LinkPair& other) { nodes_[0].uplink_pacer = other.nodes_[0].uplink_pacer; }
   void start_node(NodeId node);
   // Starts both nodes and runs until they are connected.
   void connect_nodes();
@@ -55,6 +57,7 @@ class LinkPair {
     TransportOptions options;
     KeyExchangeFactory make_key_exchange;
     HelloLimiter hello_limiter;
+    std::shared_ptr<UplinkPacer> uplink_pacer = std::make_shared<UplinkPacer>();
     std::unique_ptr<PeerLink> link;
     emulator::EmulatedLink outgoing_link{1};
     std::array<uint64_t, kLaneCount> sent_counts{};

@@ -16,9 +16,10 @@ constexpr Duration kMaxHandshakeRoundTrip = std::chrono::seconds(30);
 }  // namespace
 
 PeerLink::PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange,
-                   HelloLimiter& hello_limiter)
+                   HelloLimiter& hello_limiter, UplinkPacer& uplink_pacer)
     : options_(options),
       peer_(peer),
+      uplink_pacer_(uplink_pacer),
       handshaker_(options, peer, make_key_exchange, hello_limiter, statistics_) {}
 
 void PeerLink::queue_frame(OutgoingFrame frame, Time now) {
@@ -75,7 +76,7 @@ void PeerLink::start_session(SessionKeys keys, Time now) {
   session_peer_chain_ = std::move(keys.peer_chain);
   statistics_.negotiated_version = keys.version;
   statistics_.datagram_bytes = kBaseDatagramBytes;
-  session_.emplace(options_, peer_, std::move(keys), statistics_);
+  session_.emplace(options_, peer_, std::move(keys), uplink_pacer_, statistics_);
   statistics_.is_connected = false;
   statistics_.send_rate_limit = 0;
   while (!waiting_frames_.empty()) session_->queue_frame(take_waiting_frame());

@@ -14,7 +14,7 @@ class PeerLink {
  public:
   // The references must outlive the link.
   PeerLink(const TransportOptions& options, NodeId peer, const KeyExchangeFactory& make_key_exchange,
-           HelloLimiter& hello_limiter);
+           HelloLimiter& hello_limiter, UplinkPacer& uplink_pacer);
   PeerLink(const PeerLink&) = delete;
 
   void queue_frame(OutgoingFrame frame, Time now);
@@ -44,6 +44,7 @@ class PeerLink {
 
   const TransportOptions& options_;
   NodeId peer_;
+  UplinkPacer& uplink_pacer_;
   PeerStatistics statistics_;
   Handshaker handshaker_;
   std::optional<Session> session_;

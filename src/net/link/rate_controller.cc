@@ -33,6 +33,14 @@ constexpr double kMaxHeadroom = 4;
 // For this long after a reduction, that also holds below the initial rate, or each burst would overflow the
 // path again.
 constexpr Duration kCapacityLifetime = 30s;
+constexpr Duration kSteadyRateTimeConstant = 2s;
+// A bottleneck may be transient if it lowers the rate below this part of the steady rate.
+constexpr double kTransientRateRatio = 0.7;
+// The rate then doubles in each round trip, or in this time, up to this multiple of the steady rate. That
+// leaves room to send what has waited.
+constexpr Duration kMinRecoveryDoublingTime = 100ms;
+constexpr double kRecoveryHeadroom = 2;
+constexpr double kMinRecoveryDeliveryRatio = 0.98;
 
 constexpr double kBucketSeconds = 0.004;
 constexpr double kMinBucketBytes = 16 << 10;
@@ -77,6 +85,7 @@ void RateController::finish_interval(const DeliverySample& start, const Delivery
     // between does not show that the path carries it.
     if (follows_congestion && interval.get_send_rate() < kThinTrafficRatio * congested_send_rate_) return;
     congested_interval_count_ = 0;
+    record_uncongested_interval(interval, queue_delay, end.send_time);
     increase_rate(end.send_time, convert_to_seconds(interval.arrival_duration));
     return;
   }
@@ -95,7 +104,25 @@ void RateController::reduce_rate(Duration queue_delay, Time now) {
   const double capacity = std::min(bytes_per_second_, get_peak_delivery_rate());
   bytes_per_second_ = std::min(bytes_per_second_, std::max(capacity * kReductionFactor, min_rate));
   reduction_time_ = now;
+  // A bottleneck that a recovery meets again is a lasting one.
+  is_recovering_ = bytes_per_second_ < kTransientRateRatio * steady_rate_ &&
+                   recovery_time_ < now - kBottleneckMemoryDuration;
   if (bytes_per_second_ <= std::max(delivery_rates_[0], min_rate)) loss_filter_.start_measurement(now);
+}
+
+void RateController::record_uncongested_interval(const DeliveryInterval& interval, Duration queue_delay,
+                                                 Time send_time) {
+  const double seconds = convert_to_seconds(interval.arrival_duration);
+  if (bytes_per_second_ >= kRecoveryHeadroom * steady_rate_) is_recovering_ = false;
+  if (!is_recovering_) {
+    steady_rate_ += (delivery_rates_[0] - steady_rate_) *
+                    std::min(seconds / convert_to_seconds(kSteadyRateTimeConstant), 1.0);
+  } else if (queue_delay < kLongQueueDelay &&
+             interval.received_bytes >= kMinRecoveryDeliveryRatio * interval.sent_bytes) {
+    const double doubling_seconds = convert_to_seconds(std::max(min_round_trip_, kMinRecoveryDoublingTime));
+    bytes_per_second_ *= std::exp2(std::min(seconds / doubling_seconds, 1.0));
+    recovery_time_ = send_time;
+  }
 }
 
 void RateController::increase_rate(Time send_time, double elapsed_seconds) {

@@ -1,6 +1,8 @@
 // Congestion control for one peer. It limits the send rate with a token bucket, and lowers the rate while the
 // peer receives persistently slower than this node sends, whether a queue grows or overflows. A step in
-// delay and a brief outage do not lower it, and random loss does so only until it is measured.
+// delay and a brief outage do not lower it, and random loss does so only until it is measured. If the
+// bottleneck was transient, as while the peer's machine stalled, the rate soon returns to what the path had
+// carried.
 #pragma once
 
 #include <array>
@@ -37,6 +39,7 @@ class RateController {
 
   void finish_interval(const DeliverySample& start, const DeliverySample& end);
   void reduce_rate(Duration queue_delay, Time now);
+  void record_uncongested_interval(const DeliveryInterval& interval, Duration queue_delay, Time send_time);
   void increase_rate(Time send_time, double elapsed_seconds);
   double get_bucket_capacity() const;
   double get_token_threshold(Lane lane) const;
@@ -58,6 +61,11 @@ class RateController {
   double congested_send_rate_ = 0;
   Time congestion_time_;
   Time reduction_time_ = Time::min();
+  // The average delivery rate of the uncongested intervals.
+  double steady_rate_ = 0;
+  // The rate may grow quickly, to return to steady_rate_. It last did so at recovery_time_.
+  bool is_recovering_ = false;
+  Time recovery_time_ = Time::min();
 };
 
 }  // namespace tideline::net

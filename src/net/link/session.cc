@@ -21,11 +21,12 @@ constexpr Duration kIdleProbeInterval = 500ms;
 
 }  // namespace
 
-Session::Session(const TransportOptions& options, NodeId peer, SessionKeys keys, PeerStatistics& statistics)
+Session::Session(const TransportOptions& options, NodeId peer, SessionKeys keys, UplinkPacer& uplink_pacer,
+                 PeerStatistics& statistics)
     : options_(options),
       id_(keys.session_id),
       statistics_(statistics),
-      sender_(options, keys.session_id, std::move(keys.sending), statistics),
+      sender_(options, keys.session_id, std::move(keys.sending), uplink_pacer, statistics),
       receiver_(peer, std::move(keys.receiving), statistics) {}
 
 void Session::receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames) {

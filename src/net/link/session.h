@@ -28,7 +28,8 @@ struct SessionKeys {
 class Session {
  public:
   // `options` and `statistics` must outlive the session.
-  Session(const TransportOptions& options, NodeId peer, SessionKeys keys, PeerStatistics& statistics);
+  Session(const TransportOptions& options, NodeId peer, SessionKeys keys, UplinkPacer& uplink_pacer,
+          PeerStatistics& statistics);
 
   void queue_frame(OutgoingFrame frame) { sender_.queue_frame(std::move(frame)); }
   void receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames);

@@ -22,15 +22,18 @@ constexpr Duration kRepetitionInterval = 20ms;
 constexpr double kMaxRepetitionShare = 0.04;
 constexpr double kMinRepetitionBytes = 3000;
 constexpr Duration kRepetitionDuration = 5s;
+constexpr Duration kMaxSampleGap = std::chrono::milliseconds(200);
 constexpr auto kControlLane = static_cast<size_t>(Lane::kControl);
 
 }  // namespace
 
 SessionSender::SessionSender(const TransportOptions& options, uint32_t session_id,
-                             std::unique_ptr<Protection> protection, PeerStatistics& statistics)
+                             std::unique_ptr<Protection> protection, UplinkPacer& uplink_pacer,
+                             PeerStatistics& statistics)
     : options_(options),
       session_id_(session_id),
       protection_(std::move(protection)),
+      uplink_pacer_(uplink_pacer),
       statistics_(statistics),
       sizer_(options.max_datagram_bytes) {}
 
@@ -74,6 +77,7 @@ bool SessionSender::apply_report(const Report& report, Time now) {
                                 report.arrival_time_us, now - Duration(report.delay_us)};
     rate_.add_sample(sample);
     pacer_.add_sample(sample);
+    record_uplink_sample(sample, now);
     statistics_.send_rate_limit = rate_.get_rate_limit();
   }
   for (size_t lane = 0; lane < kLaneCount; ++lane)
@@ -87,6 +91,25 @@ bool SessionSender::apply_report(const Report& report, Time now) {
   if (options_.use_error_correction)
     update_loss_probability(report, has_passed_probe && largest_size < options_.max_datagram_bytes, now);
   return is_progress;
+}
+
+void SessionSender::record_uplink_sample(const DeliverySample& sample, Time now) {
+  const DeliverySample start = std::exchange(last_sample_, sample);
+  // A long gap between two samples is an outage of this link.
+  if (last_turn_time_ > start.send_time - get_round_trip() ||
+      sample.send_time - start.send_time > kMaxSampleGap)
+    return;
+  const DeliveryInterval interval(start, sample);
+  uplink_pacer_.record_delivery(interval.sent_bytes, interval.sent_bytes - interval.received_bytes,
+                                sample.send_time, now);
+}
+
+void SessionSender::record_uplink_bytes(size_t size, bool is_backlog, Time now) {
+  if (!is_backlog) return uplink_pacer_.record_live_bytes(size);
+  turn_bytes_ += size;
+  if (turn_bytes_ < UplinkPacer::kTurnBytes) return;
+  uplink_send_time_ = uplink_pacer_.record_backlog_bytes(std::exchange(turn_bytes_, 0), now);
+  last_turn_time_ = now;
 }
 
 void SessionSender::update_loss_probability(const Report& report, bool is_probe_lost, Time now) {
@@ -124,7 +147,7 @@ bool SessionSender::is_paced(size_t lane) const {
 
 bool SessionSender::can_send_lane(size_t lane, Time now) const {
   return streams_[lane].has_sendable_bytes() && rate_.can_send(get_priority_lane(lane)) &&
-         (!is_paced(lane) || now >= pacer_.get_send_time());
+         (!is_paced(lane) || now >= get_backlog_send_time());
 }
 
 size_t SessionSender::find_sendable_lane(Time now) const {
@@ -220,7 +243,7 @@ Time SessionSender::get_retry_time() const {
     if (!streams_[lane].has_sendable_bytes()) continue;
     const Lane priority_lane = get_priority_lane(lane);
     const Time rate_time = rate_.can_send(priority_lane) ? Time::min() : rate_.get_retry_time(priority_lane);
-    time = std::min(time, is_paced(lane) ? std::max(rate_time, pacer_.get_send_time()) : rate_time);
+    time = std::min(time, is_paced(lane) ? std::max(rate_time, get_backlog_send_time()) : rate_time);
   }
   return time;
 }
@@ -238,6 +261,7 @@ void SessionSender::write_records(Report* report, Time now, DatagramSink& sink) 
     size += write_chunk(lane, payload + size, capacity - size, description);
   }
   if (has_backlog_chunk) pacer_.record_backlog_chunk(now);
+  record_uplink_bytes(size, has_backlog_chunk, now);
   const bool has_chunk = !description.chunks.empty();
   if (has_chunk || (report != nullptr && report->requests_report)) {
     last_requesting_number_ = history_.get_next_number();

@@ -12,6 +12,7 @@
 #include "net/link/protection.h"
 #include "net/link/rate_controller.h"
 #include "net/link/send_history.h"
+#include "net/link/uplink_pacer.h"
 #include "net/transport.h"
 
 namespace tideline::net {
@@ -19,7 +20,7 @@ namespace tideline::net {
 class SessionSender {
  public:
   SessionSender(const TransportOptions& options, uint32_t session_id, std::unique_ptr<Protection> protection,
-                PeerStatistics& statistics);
+                UplinkPacer& uplink_pacer, PeerStatistics& statistics);
   // Counts the queued frames as dropped.
   ~SessionSender();
 
@@ -59,6 +60,9 @@ class SessionSender {
   Lane get_priority_lane(size_t lane) const;
   // Whether the lane's bytes are a backlog, which may use only spare capacity.
   bool is_paced(size_t lane) const;
+  Time get_backlog_send_time() const { return std::max(pacer_.get_send_time(), uplink_send_time_); }
+  void record_uplink_sample(const DeliverySample& sample, Time now);
+  void record_uplink_bytes(size_t size, bool is_backlog, Time now);
   void update_rate_limits(Time now);
   // Returns when the rate limit admits waiting bytes, or Time::max() if none wait for it.
   Time get_retry_time() const;
@@ -80,6 +84,7 @@ class SessionSender {
   const TransportOptions& options_;
   uint32_t session_id_;
   std::unique_ptr<Protection> protection_;
+  UplinkPacer& uplink_pacer_;
   PeerStatistics& statistics_;
   DatagramSizer sizer_;
   uint64_t last_probe_number_ = 0;
@@ -92,6 +97,12 @@ class SessionSender {
   uint64_t last_requesting_number_ = 0;
   RateController rate_;
   BacklogPacer pacer_;
+  // The bytes of backlogs that uplink_pacer_ has yet to be told of, and its last result.
+  size_t turn_bytes_ = 0;
+  Time uplink_send_time_ = Time::min();
+  // When the last of those turns ended.
+  Time last_turn_time_ = Time::min();
+  DeliverySample last_sample_;
 
   Time next_repetition_time_;
   Time repetition_end_time_ = Time::min();
