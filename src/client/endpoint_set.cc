@@ -7,6 +7,9 @@ namespace {
 
 constexpr auto kReconnectInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxSendBytes = size_t{48} << 20;
+// A node with this many sends answers all the time. So its silence soon starts the connections and probes of
+// the other endpoints, which take five round trips.
+constexpr size_t kBusySendCount = 256;
 // The layout of EndpointSet::endpoints_.
 constexpr int kEndpointsPerAddress = 4;
 constexpr int kSecondOffset = 1;
@@ -74,8 +77,10 @@ void EndpointSet::assign_addresses(const std::vector<NodeAddress>& addresses) {
 
 int EndpointSet::choose_endpoint(std::string_view operations, Clock::time_point now) {
   const std::optional<size_t> target = directory_.get_routes().find_target(operations);
-  if (!target || route_indexes_[*target] == current_index_) return current_index_;
+  if (!target) return current_index_;
+  directory_.record_routed_request();
   const int index = route_indexes_[*target];
+  if (index == current_index_) return index;
   Endpoint& endpoint = endpoints_[index];
   endpoint.routed_until = now + kMaxUnusedTimeouts * failover_timeout_;
   const bool is_healthy = is_confirming(endpoint, now) && now >= endpoint.avoided_until &&
@@ -93,8 +98,11 @@ Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
   const bool is_current_slow = mark_slow_endpoints(now);
   const int measured_index = current_index_;
   choose_current(now);
+  update_routes(now);
   const Endpoint& current = endpoints_[current_index_];
-  const bool is_current_suspect = is_current_slow || is_failed(current, now) ||
+  const bool is_silent_under_load =
+      current.send_count >= kBusySendCount && has_elapsed(current.silent_since, probe_interval_ / 3, now);
+  const bool is_current_suspect = is_current_slow || is_silent_under_load || is_failed(current, now) ||
                                   has_elapsed(current.unconfirmed_since, probe_interval_, now);
   const bool should_probe_all = is_current_suspect || now < probe_all_until_;
   if (should_probe_all) {
@@ -200,6 +208,13 @@ bool EndpointSet::mark_slow_endpoints(Clock::time_point now) {
     }
   }
   return is_slow(current_index_);
+}
+
+void EndpointSet::update_routes(Clock::time_point now) {
+  const Endpoint& current = endpoints_[current_index_];
+  if (current.is_open() && directory_.take_description_demand(now)) current.stream->request_description();
+  directory_.set_gateway(current.address.target);
+  if (const auto addresses = directory_.take_changed_addresses()) assign_addresses(*addresses);
 }
 
 void EndpointSet::choose_current(Clock::time_point now) {

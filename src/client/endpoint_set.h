@@ -19,8 +19,9 @@
 // connection, because its probes queue behind the client's own requests. It is left after a whole timeout,
 // and avoided until it has not been slow for two.
 //
-// A request may instead go to the endpoint that the RouteTable names, while that confirms promptly. Such an
-// endpoint is connected and probed for as long as requests name it.
+// A request may instead go to the endpoint that the RouteTable names at the current one's site, while that
+// confirms promptly. Such an endpoint is connected and probed for as long as requests name it. So the clients
+// of a lost site spread over the nodes of the next.
 //
 // Discovered nodes are used only once no other endpoint accepts a connection. A second connection tests that
 // for one that is silent.
@@ -133,6 +134,7 @@ class EndpointSet {
   void assign_addresses(const std::vector<NodeAddress>& addresses);
   // Returns whether the probes on the current connection are slow.
   bool mark_slow_endpoints(Clock::time_point now);
+  void update_routes(Clock::time_point now);
   void choose_current(Clock::time_point now);
   void end_stream_if_stalled(int index, Clock::time_point now);
   void update_second_connection(int index, bool is_overdue, bool is_required, Clock::time_point now);

@@ -14,6 +14,9 @@ namespace {
 constexpr auto kResolutionInterval = std::chrono::seconds(5);
 // Each address costs a connection whenever the current node is suspected.
 constexpr size_t kMaxDiscoveredNodesPerSite = 2;
+// Copies move, as away from a slow node. A description costs less than one request for each shard.
+constexpr size_t kRequestsPerDescribedShard = 100;
+constexpr auto kMinDescriptionInterval = std::chrono::seconds(1);
 
 // gRPC would replace a missing port by 443, and reduce a large one to 16 bits.
 bool is_host_and_port(const std::string& address) {
@@ -70,14 +73,37 @@ grpc::Status NodeDirectory::accept_description(const v1::ClusterDescription& des
   for (const auto& node : description.nodes()) {
     if (nearest_site_.empty() && node.name() == description.node_name()) nearest_site_ = node.site();
   }
-  RouteTable routes(description, nearest_site_, endpoints_);
-  has_changed_ |= routes.get_targets() != routes_.get_targets();
-  routes_ = std::move(routes);
+  description_ = description;
+  update_routes();
   if (!discovers_nodes_) return grpc::Status::OK;
   std::vector<std::string> targets = select_nodes(description);
   has_changed_ |= targets != discovered_targets_;
   discovered_targets_ = std::move(targets);
   return grpc::Status::OK;
+}
+
+void NodeDirectory::set_gateway(const std::string& target) {
+  if (target == gateway_target_) return;
+  gateway_target_ = target;
+  update_routes();
+}
+
+void NodeDirectory::update_routes() {
+  const auto& nodes = description_.nodes();
+  const auto gateway =
+      std::ranges::find_if(nodes, [&](const auto& node) { return node.client_address() == gateway_target_; });
+  RouteTable routes(description_, gateway == nodes.end() ? nearest_site_ : gateway->site(), endpoints_);
+  has_changed_ |= routes.get_targets() != routes_.get_targets();
+  routes_ = std::move(routes);
+}
+
+bool NodeDirectory::take_description_demand(Clock::time_point now) {
+  if (now < next_description_time_ ||
+      routed_count_ <= kRequestsPerDescribedShard * description_.shards_size())
+    return false;
+  next_description_time_ = now + kMinDescriptionInterval;
+  routed_count_ = 0;
+  return true;
 }
 
 std::vector<std::string> NodeDirectory::select_nodes(const v1::ClusterDescription& description) const {

@@ -49,6 +49,11 @@ class NodeDirectory {
   std::optional<std::vector<NodeAddress>> take_changed_addresses();
   // It is empty until the options or a node have named it.
   const std::string& get_cluster_id() const { return cluster_id_; }
+  // Routes requests to the site of the endpoint `target`, or to the nearest site if no node has that address.
+  void set_gateway(const std::string& target);
+  // Returns true if the routes have served so many requests that a new description is worth its cost.
+  bool take_description_demand(Clock::time_point now);
+  void record_routed_request() { ++routed_count_; }
   // That of the last description. Its targets change only together with the addresses.
   const RouteTable& get_routes() const { return routes_; }
 
@@ -56,6 +61,7 @@ class NodeDirectory {
   // The targets of each endpoint that has resolved.
   using Resolution = std::map<std::string, std::vector<std::string>>;
 
+  void update_routes();
   std::vector<std::string> select_nodes(const v1::ClusterDescription& description) const;
 
   const std::vector<std::string> endpoints_;
@@ -67,7 +73,12 @@ class NodeDirectory {
   // The site of that node.
   std::string nearest_site_;
   std::vector<std::string> discovered_targets_;
+  v1::ClusterDescription description_;
+  std::string gateway_target_;
   RouteTable routes_;
+  // Since the last demand for a description.
+  size_t routed_count_ = 0;
+  Clock::time_point next_description_time_;
   Resolution resolution_;
   std::future<Resolution> pending_resolution_;
   Clock::time_point next_resolution_time_;

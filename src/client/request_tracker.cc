@@ -140,9 +140,9 @@ size_t RequestTracker::send_batch(Clock::time_point now) {
     if (request == nullptr || request->deadline <= now) continue;
     if (!has_window && request->kind != RequestKind::kPinRenewal) break;
     if (request_count > 0 && byte_count + request->get_size() > kMaxBatchBytes) break;
-    // A resend may follow a failure of the home, and any node serves a snapshot read from its nearest copy.
-    const bool is_routed = request->counts.send_count == 0 && !request->is_snapshot_read;
-    const int index = is_routed ? endpoints_.choose_endpoint(request->get_operations(), now) : endpoint_index;
+    // Any node serves a snapshot read from its nearest copy.
+    const int index = request->is_snapshot_read ? endpoint_index
+                                                : endpoints_.choose_endpoint(request->get_operations(), now);
     const rpc::MessageBuffer& batch = batches_[index];
     const size_t previous_size = batch.get_size();
     start_send(*request, index, now);

@@ -37,37 +37,42 @@ RouteTable::RouteTable(const v1::ClusterDescription& description, const std::str
     targets_.clear();
     return;
   }
-  const auto find_home = [&](uint32_t shard) -> std::optional<uint16_t> {
+  const auto find_shard_copy = [&](uint32_t shard) -> std::optional<Copy> {
     if (shard >= static_cast<uint32_t>(description.shards_size())) return std::nullopt;
     const auto& replicas = description.shards(static_cast<int>(shard)).replicas();
-    const auto entry = replicas.empty() ? indexes_by_name.end() : indexes_by_name.find(replicas[0]);
-    return entry == indexes_by_name.end() ? std::nullopt : std::optional(entry->second);
+    for (int index = 0; index < replicas.size(); ++index) {
+      if (const auto entry = indexes_by_name.find(replicas[index]); entry != indexes_by_name.end())
+        return Copy{entry->second, index == 0};
+    }
+    return std::nullopt;
   };
   for (const auto& route : description.routes()) {
     if (route.shards().empty()) continue;
     routes_.push_back({route.prefix(), {}});
-    for (const uint32_t shard : route.shards()) routes_.back().target_indexes.push_back(find_home(shard));
+    for (const uint32_t shard : route.shards()) routes_.back().copies.push_back(find_shard_copy(shard));
   }
   std::ranges::stable_sort(routes_, std::greater(), [](const Route& route) { return route.prefix.size(); });
 }
 
-std::optional<size_t> RouteTable::find_partition_target(std::string_view partition) const {
+std::optional<RouteTable::Copy> RouteTable::find_copy(std::string_view partition) const {
   for (const Route& route : routes_) {
     if (partition.starts_with(route.prefix))
-      return route
-          .target_indexes[XXH3_64bits(partition.data(), partition.size()) % route.target_indexes.size()];
+      return route.copies[XXH3_64bits(partition.data(), partition.size()) % route.copies.size()];
   }
   return std::nullopt;
 }
 
 std::optional<size_t> RouteTable::find_target(std::string_view operations) const {
   if (routes_.empty()) return std::nullopt;
+  std::optional<size_t> follower_index;
   rpc::FieldReader fields(operations);
   for (int count = 0; count < kMaxExaminedOperationCount && fields.read_field(); ++count) {
     if (fields.get_key() != rpc::make_bytes_key(v1::Transaction::kOperationsFieldNumber)) continue;
-    if (const auto index = find_partition_target(find_partition(fields.get_bytes()))) return index;
+    const std::optional<Copy> copy = find_copy(find_partition(fields.get_bytes()));
+    if (copy && copy->is_home) return copy->target_index;
+    if (copy && !follower_index) follower_index = copy->target_index;
   }
-  return std::nullopt;
+  return follower_index;
 }
 
 }  // namespace tideline::client

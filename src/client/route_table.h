@@ -1,5 +1,5 @@
-// Guesses which node of the client's site leads a transaction's origin. It is only a hint: any node accepts
-// any request, so a shard that has moved or split since the description costs one more hop inside the site.
+// Guesses which node of a site is the best gateway for a transaction. It is only a hint: any node accepts any
+// request, so a shard that has moved or split since the description costs one more hop inside the site.
 #pragma once
 
 #include <optional>
@@ -21,17 +21,22 @@ class RouteTable {
   // The addresses of those nodes.
   const std::vector<std::string>& get_targets() const { return targets_; }
   // `operations` are fields of a v1::Transaction. Returns the index of the target that is the home of the
-  // first of their partitions that has one.
+  // first of their partitions that has one, or else the first that has a copy. That copy may lead the shard
+  // while its home site is lost.
   std::optional<size_t> find_target(std::string_view operations) const;
 
  private:
+  struct Copy {
+    uint16_t target_index = 0;
+    bool is_home = false;
+  };
   struct Route {
     std::string prefix;
     // One for each shard of the route.
-    std::vector<std::optional<uint16_t>> target_indexes;
+    std::vector<std::optional<Copy>> copies;
   };
 
-  std::optional<size_t> find_partition_target(std::string_view partition) const;
+  std::optional<Copy> find_copy(std::string_view partition) const;
 
   std::vector<std::string> targets_;
   // The longest prefix is first.

@@ -90,7 +90,7 @@ void Stream::cancel_call() {
   listener_ = nullptr;
   is_open_ = false;
   context_.TryCancel();
-  description_context_.TryCancel();
+  if (description_context_) description_context_->TryCancel();
   if (is_writing_) socket_->shut_down();
 }
 
@@ -101,20 +101,29 @@ void* Stream::begin_operation(Completion& completion) {
 
 void Stream::handle_start(bool is_ok) {
   // Describe starts after the stream has its connection. So it uses another only if the stream has ended.
-  if (is_ok && listener_ != nullptr) {
-    const grpc::Slice empty_request;
-    description_call_ = stub_.PrepareUnaryCall(&description_context_, "/tideline.v1.Tideline/Describe",
-                                               grpc::ByteBuffer(&empty_request, 1), &queue_);
-    description_call_->StartCall();
-    description_call_->Finish(&description_buffer_, &description_status_,
-                              begin_operation(description_completion_));
-  }
+  if (is_ok && listener_ != nullptr) request_description();
   read_or_finish(is_ok);
 }
 
+void Stream::request_description() {
+  if (description_context_) return;
+  const grpc::Slice empty_request;
+  description_call_ =
+      stub_.PrepareUnaryCall(&description_context_.emplace(), "/tideline.v1.Tideline/Describe",
+                             grpc::ByteBuffer(&empty_request, 1), &queue_);
+  description_call_->StartCall();
+  description_call_->Finish(&description_buffer_, &description_status_,
+                            begin_operation(description_completion_));
+}
+
 void Stream::handle_description(bool /*is_ok*/) {
+  // The call's memory belongs to its context.
+  description_call_.reset();
+  description_context_.reset();
   if (listener_ == nullptr || is_finishing_) return;
   const grpc::Status status = check_description();
+  // A later description only updates hints, so its failure does not end the stream.
+  if (std::exchange(is_described_, true)) return;
   is_open_ = status.ok();
   if (!is_open_) listener_->handle_stream_end(endpoint_index_, status);
 }

@@ -6,6 +6,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "client/answer_batch.h"
@@ -50,6 +51,8 @@ class Stream {
   bool is_writable() const { return is_open_ && !is_writing_; }
   // Sends an encoded ExecuteBatch. The stream must be writable.
   void write_batch(const grpc::ByteBuffer& batch);
+  // Passes a new description to the directory, unless one is already requested.
+  void request_description();
   // Ends the call. The listener is not called again.
   void cancel_call();
   // A stream may be destroyed only when gRPC has completed all its operations.
@@ -76,7 +79,8 @@ class Stream {
   grpc::CompletionQueue& queue_;
   const std::shared_ptr<ChannelSocket> socket_ = std::make_shared<ChannelSocket>();
   grpc::GenericStub stub_;
-  grpc::ClientContext description_context_;
+  // Set while a Describe call is in progress.
+  std::optional<grpc::ClientContext> description_context_;
   std::unique_ptr<grpc::GenericClientAsyncResponseReader> description_call_;
   grpc::ByteBuffer description_buffer_;
   grpc::Status description_status_;
@@ -92,6 +96,7 @@ class Stream {
   Completion finish_completion_{this, &Stream::handle_finish};
   int pending_operation_count_ = 0;
   bool is_open_ = false;
+  bool is_described_ = false;
   bool has_current_api_ = false;
   bool is_finishing_ = false;
   bool is_writing_ = false;

@@ -19,6 +19,7 @@ class StreamGroup {
   // These have the contracts of Stream's methods.
   bool is_open() const { return streams_[0]->is_open(); }
   bool has_current_api() const { return streams_[0]->has_current_api(); }
+  void request_description() { streams_[0]->request_description(); }
   bool is_writable() const;
   // Gives each transaction a stream of its own while enough are writable. Each call also opens one more
   // stream, so a group that only gets probes stays small.

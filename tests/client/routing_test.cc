@@ -9,7 +9,7 @@ class RoutingTest : public testing::Test {
  protected:
   // Nodes 0 and 1 are at one site, and node 2 at another. Each is the home of the shard with its index.
   RoutingTest() {
-    v1::ClusterDescription description;
+    v1::ClusterDescription& description = description_;
     description.set_node_name("0");
     auto& hashed_route = *description.add_routes();
     for (uint32_t index = 0; index < nodes_.size(); ++index) {
@@ -23,7 +23,7 @@ class RoutingTest : public testing::Test {
       route.add_shards(index);
       if (index < 2) hashed_route.add_shards(index);
     }
-    for (FakeNode& node : nodes_) node.set_description(description);
+    publish_description();
   }
 
   // Returns the node that got the last send of `transaction`, or -1 if it has not committed.
@@ -48,7 +48,12 @@ class RoutingTest : public testing::Test {
     return options;
   }
 
+  void publish_description() {
+    for (FakeNode& node : nodes_) node.set_description(description_);
+  }
+
   std::array<FakeNode, 3> nodes_;
+  v1::ClusterDescription description_;
 };
 
 TEST_F(RoutingTest, SendsToTheHomeOfTheFirstPartitionAtTheClientsSite) {
@@ -62,6 +67,27 @@ TEST_F(RoutingTest, SendsToTheHomeOfTheFirstPartitionAtTheClientsSite) {
     EXPECT_TRUE(wait_for_receiver(client, make_add(partition), static_cast<int>(hash_bytes(partition) % 2)));
   }
   EXPECT_EQ(nodes_[2].get_stream_count(), 0);
+}
+
+TEST_F(RoutingTest, FollowsAMoveOfTheHome) {
+  Client client(make_listing_options({0, 1}));
+  ASSERT_TRUE(wait_for_receiver(client, make_add("1/alice"), 1));
+  description_.mutable_shards(1)->set_replicas(0, "0");
+  publish_description();
+  // Only a client with much traffic asks for descriptions.
+  for (int count = 0; count < 400; ++count) ASSERT_TRUE(client.execute(make_add("0/bob")).is_committed());
+  EXPECT_TRUE(wait_for_receiver(client, make_add("1/alice"), 0));
+}
+
+TEST_F(RoutingTest, SendsToTheCopiesAtTheNextSiteWhileItsOwnIsLost) {
+  description_.set_node_name("2");
+  description_.mutable_shards(2)->add_replicas("1");
+  publish_description();
+  Client client(make_listing_options({2, 0, 1}));
+  EXPECT_EQ(find_receiver(client, make_add("2/carol")), 2);
+  nodes_[2].stop_server();
+  EXPECT_TRUE(wait_for_receiver(client, make_add("2/carol"), 1));
+  EXPECT_TRUE(wait_for_receiver(client, make_add("2/carol").add("0/bob", "balance", 1), 0));
 }
 
 TEST_F(RoutingTest, UsesNoNodeThatIsNotAnEndpoint) {
