@@ -1,6 +1,7 @@
 // The input of the placement policy: the latest reports of the nodes, merged by node and by shard.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "controller/absence_tracker.h"
@@ -52,6 +53,8 @@ struct ClusterLoad {
 
   std::vector<NodeLoad> nodes;
   std::vector<ShardLoad> shards;
+  // Balancing has found nothing to move at these sites, so only a larger imbalance starts it again.
+  std::set<SiteId> balanced_sites;
 };
 
 // Returns the desired copies of the moving `shard` that are not yet voters. Requires a leader's report.

@@ -203,14 +203,16 @@ class MovePlanner {
         if (get_site(node) == site && balance_.has_share(node)) copies.emplace_back(shard, index);
       }
     }
-    while (const std::optional<PlannedMove> move = find_best_move(site, copies)) {
+    bool is_balanced = load_.balanced_sites.contains(site);
+    while (const std::optional<PlannedMove> move = find_best_move(site, copies, is_balanced)) {
+      is_balanced = false;
       start_move(*move);
       std::erase_if(copies, [&](const auto& copy) { return copy.first == move->shard; });
     }
   }
 
-  std::optional<PlannedMove> find_best_move(SiteId site,
-                                            const std::vector<std::pair<ShardId, int>>& copies) const {
+  std::optional<PlannedMove> find_best_move(SiteId site, const std::vector<std::pair<ShardId, int>>& copies,
+                                            bool is_site_balanced) const {
     std::optional<PlannedMove> best_move;
     double best_gain = 0;
     for (const auto& [shard, index] : copies) {
@@ -218,7 +220,7 @@ class MovePlanner {
       const NodeId source = get_shard(shard).replicas[index];
       for (const NodeId target : site_nodes_[site]) {
         if (!balance_.has_share(target)) continue;
-        const double gain = balance_.rate_move(shard, index, target);
+        const double gain = balance_.rate_move(shard, index, target, is_site_balanced);
         if (gain <= best_gain || !can_receive(shard, source, target) || !has_free_slot(target)) continue;
         best_gain = gain;
         best_move = {shard, source, target, MoveReason::kBalance};

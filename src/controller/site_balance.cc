@@ -17,6 +17,9 @@ constexpr double kFullDiskWeight = 64;
 // fair share. A factor of 1 would only reverse the difference.
 constexpr double kMinDifferenceFactor = 1.5;
 constexpr double kMinRelativeDifference = 0.08;
+// The same for the first move at a balanced site. The gap keeps drifting averages from causing a move now and
+// then for ever.
+constexpr double kMinRestartDifference = 0.2;
 // The counts of leaders decide only for nodes whose disks are less full. A move for the counts leaves its
 // target below the lower limit, so that no move for disk space reverses it.
 constexpr double kMaxSourceDiskUse = 0.5;
@@ -57,7 +60,7 @@ int SiteBalance::rate_leader_counts(ShardId shard, NodeId source, NodeId target)
   return increase < decrease && target_bytes < kMaxTargetDiskUse * disk_bytes_[target] ? 1 : 0;
 }
 
-double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) const {
+double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target, bool is_site_balanced) const {
   const NodeId source = topology_.shards[shard].replicas[replica_index];
   const int leader_rating = replica_index == 0 ? rate_leader_counts(shard, source, target) : 0;
   if (leader_rating < 0) return 0;
@@ -71,7 +74,8 @@ double SiteBalance::rate_move(ShardId shard, int replica_index, NodeId target) c
     const double size = copy[dimension] * (1 / source_share + 1 / target_share) / 2;
     const double difference =
         loads_[source][dimension] / source_share - loads_[target][dimension] / target_share;
-    const double min_difference = std::max(kMinDifferenceFactor * size, kMinRelativeDifference);
+    const double min_difference = std::max(kMinDifferenceFactor * size,
+                                           is_site_balanced ? kMinRestartDifference : kMinRelativeDifference);
     gain += weights_[target][dimension] * size * (difference - min_difference);
     weighted_size += weights_[target][dimension] * size;
     weighted_difference += weights_[target][dimension] * size * difference;

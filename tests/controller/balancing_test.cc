@@ -135,6 +135,22 @@ TEST(Balancing, KeepsTheLeaderCountsOfASiteWithinOneUnderUnevenWork) {
   }
 }
 
+TEST(Balancing, RestsThroughSmallDriftsButFollowsALargeShift) {
+  ModelCluster cluster(80);
+  for (int count = 0; count < 3; ++count) add_node_to_each_site(cluster);
+  for (ShardId shard = 0; shard < 80; ++shard) cluster.log_rates[shard] = kMebibyte;
+  cluster.run_for(2min);
+  cluster.changes.clear();
+  Random random(1);
+  for (ShardId shard = 0; shard < 80; ++shard)
+    cluster.log_rates[shard] = random.draw_integer(80, 120) * kMebibyte / 100;
+  cluster.run_for(20min);
+  EXPECT_THAT(cluster.changes, testing::IsEmpty());
+  cluster.log_rates[7] = 5 * kMebibyte;
+  cluster.run_for(20min);
+  EXPECT_GT(cluster.count_changes("(balance)"), 0);
+}
+
 TEST(Balancing, LeavesTheDefaultPlacementAlone) {
   ModelCluster cluster(64);
   cluster.log_rates[7] = 100 * kMebibyte;
