@@ -69,11 +69,33 @@ void RequestTracker::prefetch_request(uint64_t tag) const {
 
 void RequestTracker::run_timers(Clock::time_point now) {
   if (now >= next_expiry_time_) expire_requests(now);
+  queue_delayed_requests(now);
+  queue_paced_requests(now);
+}
+
+// Resends go first, and the oldest of them first. After a failover they would otherwise also wait for all
+// requests that arrived during it.
+void RequestTracker::queue_delayed_requests(Clock::time_point now) {
+  std::vector<DelayedSend> resends;
+  const auto add_resend = [&](const Request& request) {
+    resends.emplace_back(
+        request.kind == RequestKind::kPinRenewal ? Clock::time_point::min() : request.first_send_time,
+        request.tag);
+  };
   for (; !delayed_sends_.empty() && delayed_sends_.top().first <= now; delayed_sends_.pop()) {
     Request* request = find_request(delayed_sends_.top().second);
-    if (request != nullptr && !resend_to_alternative(*request, now)) queue_request(*request);
+    if (request == nullptr || resend_to_alternative(*request, now)) continue;
+    request->counts.send_count > 0 ? add_resend(*request) : queue_request(*request);
   }
-  queue_paced_requests(now);
+  if (resends.empty()) return;
+  for (; !queued_tags_.empty(); queued_tags_.pop_front()) {
+    const Request* request = find_request(queued_tags_.front());
+    if (request == nullptr) continue;
+    if (request->counts.send_count == 0 && request->kind != RequestKind::kPinRenewal) break;
+    add_resend(*request);
+  }
+  std::ranges::sort(resends, std::greater());
+  for (const auto& [time, tag] : resends) queued_tags_.push_front(tag);
 }
 
 void RequestTracker::queue_paced_requests(Clock::time_point now) {

@@ -50,6 +50,7 @@ class RequestTracker final : public EndpointSet::Listener {
   void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
   void queue_request(const Request& request);
+  void queue_delayed_requests(Clock::time_point now);
   void queue_paced_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
   void start_send(Request& request, int endpoint_index, Clock::time_point now);
