@@ -58,7 +58,8 @@ struct LoadReport {
   std::vector<ReplicaLoad> replicas;
   // The shards of which one partition has most of the writes. Requires kVersion6.
   std::vector<ShardId> dominated_shards;
-  // WakeDelayMeter::get_average, or 0 if it is not measured. Requires kVersion6.
+  // WakeDelayMeter::get_average, or 0 if it is not measured or the node itself uses most of its cores.
+  // Requires kVersion6.
   uint32_t wake_delay_us = 0;
 
   // A report is the end of its message.

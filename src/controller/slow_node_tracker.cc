@@ -5,18 +5,30 @@
 namespace tideline {
 namespace {
 
-// A quiet virtual machine has 200 us, and one that loses a quarter of its cores to other tenants 800.
+// A quiet virtual machine has 200 us. The three limits belong to machines that lose about 25%, 40% and 60% of
+// their cores to other tenants. A node loses copies from the second on, until it is below the first. The
+// third applies if over a quarter of the site would be avoided.
 constexpr uint32_t kSlowWakeDelayUs = 800;
+constexpr uint32_t kAvoidedWakeDelayUs = 1500;
+constexpr uint32_t kSevereWakeDelayUs = 3000;
 constexpr uint64_t kSlowFactor = 3;
 // Below this many log bytes per second at a site, its latency is not worth any move.
 constexpr uint64_t kMinSiteLogRate = 256 << 10;
 // Shorter bursts of other tenants end before a move does.
-constexpr Duration kMinSlowDuration = std::chrono::seconds(4);
+constexpr Duration kMinSlowDuration = std::chrono::seconds(6);
 // A node is avoided for this long after it was last slow. That doubles if it is slow again within
 // kMaxBackoff.
 constexpr Duration kMinBackoff = std::chrono::minutes(4);
 constexpr Duration kMaxBackoff = std::chrono::minutes(64);
 constexpr Duration kMaxSampleInterval = std::chrono::seconds(2);
+
+// Returns the delay from which one more of a site's `node_count` nodes is avoided. Half always remain for its
+// load.
+std::optional<uint32_t> find_min_delay_us(size_t avoided_count, size_t node_count) {
+  if (2 * (avoided_count + 1) > node_count) return std::nullopt;
+  return avoided_count == 0 || 4 * (avoided_count + 1) <= node_count ? kAvoidedWakeDelayUs
+                                                                     : kSevereWakeDelayUs;
+}
 
 uint64_t sum_log_rates(const ClusterLoad& load, const std::vector<NodeId>& nodes) {
   uint64_t log_rate = 0;
@@ -53,10 +65,15 @@ void SlowNodeTracker::update_site(const ClusterLoad& load, const std::vector<Nod
   const auto is_avoided = [&](NodeId node) { return now < nodes_[node].avoidance_end; };
   for (const NodeId node : site_nodes) {
     NodeState& state = nodes_[node];
-    const size_t faster_count = std::ranges::count_if(site_nodes, [&](NodeId other) {
-      return is_much_slower(*load.nodes[node].report, *load.nodes[other].report);
-    });
-    state.is_slow = has_traffic && 2 * faster_count >= site_nodes.size();
+    const LoadReport& report = *load.nodes[node].report;
+    const size_t faster_count = std::ranges::count_if(
+        site_nodes, [&](NodeId other) { return is_much_slower(report, *load.nodes[other].report); });
+    const std::optional<uint32_t> min_delay_us =
+        is_avoided(node)
+            ? kSlowWakeDelayUs
+            : find_min_delay_us(std::ranges::count_if(site_nodes, is_avoided), site_nodes.size());
+    state.is_slow = has_traffic && 2 * faster_count >= site_nodes.size() && min_delay_us &&
+                    report.wake_delay_us >= *min_delay_us;
     state.slow_duration = std::max(state.slow_duration + (state.is_slow ? interval : -interval), Duration(0));
     if (!state.is_slow || state.slow_duration < kMinSlowDuration) continue;
     if (!is_avoided(node)) {
@@ -64,13 +81,6 @@ void SlowNodeTracker::update_site(const ClusterLoad& load, const std::vector<Nod
           now - kMaxBackoff < state.avoidance_end ? std::min(2 * state.backoff, kMaxBackoff) : kMinBackoff;
     }
     state.avoidance_end = now + state.backoff;
-  }
-  // Half of the nodes always remain for the site's load. The avoidance that would end first ends now.
-  while (2 * std::ranges::count_if(site_nodes, is_avoided) > std::ssize(site_nodes)) {
-    const NodeId node = std::ranges::min(site_nodes, {}, [&](NodeId other) {
-      return std::tuple(!is_avoided(other), nodes_[other].is_slow, nodes_[other].avoidance_end);
-    });
-    nodes_[node].avoidance_end = now;
   }
 }
 

@@ -23,8 +23,8 @@ class SlowNodeTest : public testing::Test {
   }
 
   size_t count_copies(int index) const { return cluster_.topology.count_replicas(nodes_[index]); }
-  void make_slow(int index, Duration duration) {
-    cluster_.wake_delays_us[nodes_[index]] = kSlowDelayUs;
+  void make_slow(int index, Duration duration, uint32_t delay_us = kSlowDelayUs) {
+    cluster_.wake_delays_us[nodes_[index]] = delay_us;
     cluster_.run_for(duration);
     cluster_.wake_delays_us.erase(nodes_[index]);
   }
@@ -83,11 +83,15 @@ TEST_F(SlowNodeTest, MovesALargeCopyOnlyAfterAsLongAsTheMoveTakes) {
   EXPECT_EQ(count_copies(0), 0);
 }
 
-TEST_F(SlowNodeTest, KeepsHalfOfTheSiteInUse) {
-  for (int index = 0; index < 3; ++index) make_slow(index, 70s);
-  EXPECT_GT(count_copies(0), 0);
+TEST_F(SlowNodeTest, AvoidsASecondNodeOnlyIfItIsVerySlowAndNeverAThird) {
+  make_slow(0, 40s);
+  make_slow(1, 40s);
+  EXPECT_GT(count_copies(1), 0);
+  make_slow(1, 60s, 2 * kSlowDelayUs);
+  make_slow(2, 60s, 2 * kSlowDelayUs);
+  EXPECT_EQ(count_copies(0), 0);
   EXPECT_EQ(count_copies(1), 0);
-  EXPECT_EQ(count_copies(2), 0);
+  EXPECT_EQ(cluster_.count_leaders(nodes_[2]), 8);
 }
 
 TEST_F(SlowNodeTest, StillRepairsToASlowNodeIfNoOtherCanTakeTheCopies) {

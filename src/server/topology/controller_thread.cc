@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <ctime>
 #include <utility>
 
 #include "server/frontend/authorization.h"
@@ -21,6 +22,10 @@ constexpr Duration kReadInterval = std::chrono::seconds(1);
 // These two also bound how long the destructor waits.
 constexpr Duration kSampleTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = std::chrono::seconds(3);
+
+// A process that uses this part of its cores delays its own threads, which moves to other nodes would not
+// end.
+constexpr double kSaturatedUtilization = 0.6;
 
 struct ReportMessage {
   NodeId sender = kNoNode;
@@ -91,14 +96,19 @@ void ControllerThread::run_loop(const std::stop_token& stop_token) {
 
 void ControllerThread::wait_until(Time end_time, const std::stop_token& stop_token) {
   const bool is_measuring = needs_wake_delay(*runtime_.get_current_topology(), node_);
+  const Time start_time = read_monotonic_clock();
+  const std::clock_t start_cpu_time = std::clock();
   std::unique_lock lock(mutex_);
-  for (Time now = read_monotonic_clock(); now < end_time && !stop_token.stop_requested();) {
+  for (Time now = start_time; now < end_time && !stop_token.stop_requested();) {
     const Duration timeout = is_measuring ? WakeDelayMeter::kSampleInterval : end_time - now;
     stop_condition_.wait_for(lock, stop_token, timeout, [] { return false; });
     const Time deadline = now + timeout;
     now = read_monotonic_clock();
     if (is_measuring) wake_delay_.record_sample(now - deadline);
   }
+  const std::chrono::duration<double> cpu_time(static_cast<double>(std::clock() - start_cpu_time) /
+                                               CLOCKS_PER_SEC);
+  is_saturated_ = cpu_time > kSaturatedUtilization * core_count_ * (read_monotonic_clock() - start_time);
 }
 
 void ControllerThread::run_iteration(const Topology& topology) {
@@ -107,7 +117,8 @@ void ControllerThread::run_iteration(const Topology& topology) {
   const std::vector<LinkState> links = runtime_.get_peer_exchange().get_links();
   const NodeId controller_node = (*workers)[runtime_.get_worker_index(0)].shards[0].leader;
   LoadReport report = reporter_.make_report(topology, *workers, links, read_monotonic_clock());
-  report.wake_delay_us = static_cast<uint32_t>(wake_delay_.get_average() / std::chrono::microseconds(1));
+  if (!is_saturated_)
+    report.wake_delay_us = static_cast<uint32_t>(wake_delay_.get_average() / std::chrono::microseconds(1));
   if (controller_node != node_ && controller_node < links.size()) {
     const LinkState& link = links[controller_node];
     runtime_.get_peer_exchange().send_load_report(

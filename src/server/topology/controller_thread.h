@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "config/machine_limits.h"
 #include "controller/controller.h"
 #include "controller/wake_delay_meter.h"
 #include "server/topology/load_reporter.h"
@@ -46,7 +47,9 @@ class ControllerThread {
   const Authorizer& authorizer_;
   const NodeId node_;
   LoadReporter reporter_;
+  const int core_count_ = count_cores();
   WakeDelayMeter wake_delay_;
+  bool is_saturated_ = false;
   // The links at the last iteration.
   std::vector<LinkState> previous_links_;
   Time next_read_time_ = Time::min();
