@@ -85,7 +85,7 @@ int EndpointSet::choose_endpoint(std::string_view operations, Clock::time_point 
   endpoint.routed_until = now + kMaxUnusedTimeouts * failover_timeout_;
   const bool is_healthy = is_confirming(endpoint, now) && now >= endpoint.avoided_until &&
                           !has_elapsed(endpoint.unconfirmed_since, probe_interval_, now);
-  return is_healthy && can_send(index) ? index : current_index_;
+  return is_healthy ? index : current_index_;
 }
 
 Clock::time_point EndpointSet::update_endpoints(Clock::time_point now) {
@@ -300,7 +300,9 @@ std::optional<int> EndpointSet::find_alternative(Clock::time_point now) {
   const size_t start = generator_();
   for (size_t offset = 0; offset < candidates_.size(); ++offset) {
     const int index = candidates_[(start + offset) % candidates_.size()];
-    if (index != current_index_ && is_confirming(endpoints_[index], now) && can_send(index)) return index;
+    if (index != current_index_ && is_confirming(endpoints_[index], now) && is_writable(index) &&
+        has_window(index))
+      return index;
   }
   return std::nullopt;
 }
@@ -314,9 +316,11 @@ FeedTargets EndpointSet::list_feed_targets(Clock::time_point now) {
   return targets;
 }
 
-bool EndpointSet::can_send(int index) const {
-  return is_writable(index) && endpoints_[index].send_bytes < kMaxSendBytes;
+bool EndpointSet::is_routing(Clock::time_point now) const {
+  return !route_indexes_.empty() && is_confirming(endpoints_[current_index_], now);
 }
+
+bool EndpointSet::has_window(int index) const { return endpoints_[index].send_bytes < kMaxSendBytes; }
 
 bool EndpointSet::is_writable(int index) const {
   return endpoints_[index].stream && endpoints_[index].stream->is_writable();

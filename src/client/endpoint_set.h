@@ -63,9 +63,12 @@ class EndpointSet {
   std::optional<int> find_alternative(Clock::time_point now);
   // It also starts a check of the endpoints, so that a later call names a working one first.
   FeedTargets list_feed_targets(Clock::time_point now);
-  // Whether write_batch may be called. A node refuses sends beyond 64 MiB, so they wait here instead.
-  bool can_send(int index) const;
-  // Like can_send, but without the limit on the bytes that await an answer.
+  // Whether choose_endpoint has several nodes to choose from, and the current one works.
+  bool is_routing(Clock::time_point now) const;
+  // A node refuses sends beyond 64 MiB, so they wait here instead.
+  bool has_window(int index) const;
+  bool is_open(int index) const { return endpoints_[index].is_open(); }
+  // Whether write_batch may be called.
   bool is_writable(int index) const;
   // See Stream::has_current_api.
   bool has_current_api(int index) const { return endpoints_[index].stream->has_current_api(); }

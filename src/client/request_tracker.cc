@@ -145,36 +145,54 @@ bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point n
     return false;
   }
   const std::optional<int> endpoint_index = endpoints_.find_alternative(now);
-  if (!endpoint_index) return false;
+  if (!endpoint_index || !can_add_send(*endpoint_index, request)) return false;
   start_send(request, *endpoint_index, now);
-  endpoints_.write_batch(*endpoint_index, batches_[*endpoint_index], now);
+  write_batch(*endpoint_index, now);
   return true;
 }
 
 size_t RequestTracker::send_batch(Clock::time_point now) {
-  const int endpoint_index = endpoints_.get_current_index();
-  if (queued_tags_.empty() || !endpoints_.is_writable(endpoint_index)) return 0;
-  const bool has_window = endpoints_.can_send(endpoint_index);
-  size_t request_count = 0;
-  size_t byte_count = 0;
-  for (; !queued_tags_.empty() && request_count < kMaxBatchRequestCount; queued_tags_.pop_front()) {
-    Request* request = find_request(queued_tags_.front());
-    if (request == nullptr || request->deadline <= now) continue;
-    if (!has_window && request->kind != RequestKind::kPinRenewal) break;
-    if (request_count > 0 && byte_count + request->get_size() > kMaxBatchBytes) break;
-    // Any node serves a snapshot read from its nearest copy.
-    const int index = request->is_snapshot_read ? endpoint_index
-                                                : endpoints_.choose_endpoint(request->get_operations(), now);
-    const rpc::MessageBuffer& batch = batches_[index];
-    const size_t previous_size = batch.get_size();
-    start_send(*request, index, now);
-    byte_count += batch.get_size() - previous_size;
-    ++request_count;
-  }
+  const size_t request_count = fill_batches(now);
   for (auto& [index, batch] : batches_) {
-    if (batch.get_size() > 0) endpoints_.write_batch(index, batch, now);
+    if (batch.is_empty()) continue;
+    // Its requests have ended, or are resent when the stream's end is handled.
+    if (!endpoints_.is_open(index)) batch = {};
+    if (endpoints_.is_writable(index)) write_batch(index, now);
   }
   return request_count;
+}
+
+size_t RequestTracker::fill_batches(Clock::time_point now) {
+  const int current_index = endpoints_.get_current_index();
+  // With routes, the write to one node must not hold up the requests for the others.
+  if (!endpoints_.is_writable(current_index) && !endpoints_.is_routing(now)) return 0;
+  size_t request_count = 0;
+  for (; !queued_tags_.empty(); queued_tags_.pop_front()) {
+    Request* request = find_request(queued_tags_.front());
+    if (request == nullptr || request->deadline <= now) continue;
+    // Any node serves a snapshot read from its nearest copy.
+    int index = request->is_snapshot_read ? current_index
+                                          : endpoints_.choose_endpoint(request->get_operations(), now);
+    if (!can_add_send(index, *request)) index = current_index;
+    if (!can_add_send(index, *request)) break;
+    start_send(*request, index, now);
+    ++request_count;
+  }
+  return request_count;
+}
+
+bool RequestTracker::can_add_send(int endpoint_index, const Request& request) {
+  const Batch& batch = batches_[endpoint_index];
+  const bool has_space =
+      batch.is_empty() || (batch.send_count < kMaxBatchRequestCount &&
+                           batch.message.get_size() + request.get_size() <= kMaxBatchBytes);
+  return has_space && (request.kind == RequestKind::kPinRenewal || endpoints_.has_window(endpoint_index));
+}
+
+void RequestTracker::write_batch(int endpoint_index, Clock::time_point now) {
+  Batch& batch = batches_[endpoint_index];
+  endpoints_.write_batch(endpoint_index, batch.message, now);
+  batch.send_count = 0;
 }
 
 void RequestTracker::start_send(Request& request, int endpoint_index, Clock::time_point now) {
@@ -182,8 +200,9 @@ void RequestTracker::start_send(Request& request, int endpoint_index, Clock::tim
       endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
   request.endpoint_index = endpoint_index;
-  request.append_send(batches_[endpoint_index], endpoints_.has_current_api(endpoint_index), highest_token_,
-                      now);
+  Batch& batch = batches_[endpoint_index];
+  ++batch.send_count;
+  request.append_send(batch.message, endpoints_.has_current_api(endpoint_index), highest_token_, now);
 }
 
 void RequestTracker::end_send(Request& request) {
@@ -316,6 +335,7 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
 void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& status) {
   const Clock::time_point now = Clock::now();
   endpoints_.record_stream_end(endpoint_index, status, now);
+  batches_.erase(endpoint_index);
   // A node denies a call before it reads any send.
   const bool is_denied =
       status.error_code() == grpc::PERMISSION_DENIED || status.error_code() == grpc::UNAUTHENTICATED;

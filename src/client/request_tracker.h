@@ -31,8 +31,8 @@ class RequestTracker final : public EndpointSet::Listener {
   // Ends requests whose deadline has passed, and queues those whose backoff has.
   void run_timers(Clock::time_point now);
   Clock::time_point get_next_timer() const;
-  // If the current endpoint is writable, writes one batch of queued requests to each endpoint that they are
-  // for. Returns their number.
+  // Moves queued requests to the batches of their endpoints, and writes those of the writable ones. Returns
+  // the number of requests.
   size_t send_batch(Clock::time_point now);
   bool has_queued_requests() const { return !queued_tags_.empty(); }
   size_t get_active_count() const { return active_count_; }
@@ -46,6 +46,13 @@ class RequestTracker final : public EndpointSet::Listener {
   using DelayedSend = std::pair<Clock::time_point, uint64_t>;
   using DelayedSends = std::priority_queue<DelayedSend, std::vector<DelayedSend>, std::greater<>>;
 
+  struct Batch {
+    rpc::MessageBuffer message;
+    size_t send_count = 0;
+
+    bool is_empty() const { return send_count == 0; }
+  };
+
   Request* find_request(uint64_t tag) const;
   void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
@@ -53,6 +60,9 @@ class RequestTracker final : public EndpointSet::Listener {
   void queue_delayed_requests(Clock::time_point now);
   void queue_paced_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
+  size_t fill_batches(Clock::time_point now);
+  bool can_add_send(int endpoint_index, const Request& request);
+  void write_batch(int endpoint_index, Clock::time_point now);
   void start_send(Request& request, int endpoint_index, Clock::time_point now);
   void end_send(Request& request);
   void handle_provisional_answer(Request& request, const AnswerBatch& batch, const AnswerView& answer);
@@ -89,8 +99,8 @@ class RequestTracker final : public EndpointSet::Listener {
   // There is no timer per request: all requests are scanned when the earliest deadline may have passed.
   Clock::time_point next_expiry_time_ = Clock::time_point::max();
   std::vector<Request*> ended_requests_;
-  // By endpoint. All are empty between calls.
-  std::map<int, rpc::MessageBuffer> batches_;
+  // By endpoint. Between calls, only those of a routing client that wait for an earlier write have sends.
+  std::map<int, Batch> batches_;
   // Among all final answers. Later writes are stamped above it.
   std::string highest_token_;
   // Passed to every callback, so that its buffers are reused.
