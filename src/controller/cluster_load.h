@@ -53,8 +53,8 @@ struct ClusterLoad {
 
   std::vector<NodeLoad> nodes;
   std::vector<ShardLoad> shards;
-  // Balancing has found nothing to move at these sites, so only a larger imbalance starts it again.
-  std::set<SiteId> balanced_sites;
+  // Balancing is in progress at these sites. At the others, only a larger imbalance starts it.
+  std::set<SiteId> unbalanced_sites;
 };
 
 // Returns the desired copies of the moving `shard` that are not yet voters. Requires a leader's report.

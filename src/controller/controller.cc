@@ -114,7 +114,7 @@ ControllerStep Controller::plan_step(const Topology& topology, Time now) {
                                        topology.nodes[move.source].name, topology.nodes[move.target].name,
                                        get_name(move.reason)));
   }
-  update_balanced_sites(plan, load);
+  update_unbalanced_sites(plan, load);
   step.topology = std::move(plan.topology);
   if (std::optional<std::string> split = split_planner_.plan_split(step.topology, load, now))
     step.changes.push_back(*std::move(split));
@@ -156,22 +156,25 @@ ClusterLoad Controller::merge_reports(const Topology& topology, Time now) const 
   ClusterLoad load(topology, std::move(nodes));
   rate_history_.apply_rates(load);
   slow_nodes_.apply_states(load, now);
-  load.balanced_sites = balanced_sites_;
+  load.unbalanced_sites = unbalanced_sites_;
   return load;
 }
 
-void Controller::update_balanced_sites(const MovePlan& plan, const ClusterLoad& load) {
+void Controller::update_unbalanced_sites(const MovePlan& plan, const ClusterLoad& load) {
   const Topology& topology = plan.topology;
-  const auto erase_sites = [&](const std::vector<PlannedMove>& moves) {
-    for (const PlannedMove& move : moves) balanced_sites_.erase(topology.nodes[move.target].site);
+  const auto list_sites = [&](const std::vector<PlannedMove>& moves) {
+    std::set<SiteId> sites;
+    for (const PlannedMove& move : moves) {
+      if (move.reason != MoveReason::kSlowNode) sites.insert(topology.nodes[move.target].site);
+    }
+    return sites;
   };
-  erase_sites(plan.moves);
-  if (balanced_sites_.size() == topology.sites.size() || !is_cluster_stable(topology, load) ||
+  unbalanced_sites_.merge(list_sites(plan.moves));
+  if (unbalanced_sites_.empty() || !is_cluster_stable(topology, load) ||
       std::ranges::any_of(topology.shards, &Topology::Shard::is_moving))
     return;
-  for (SiteId site = 0; site < topology.sites.size(); ++site) balanced_sites_.insert(site);
   // A probation may only delay a move.
-  erase_sites(plan_all_moves(topology, lift_restrictions(load), options_).moves);
+  unbalanced_sites_ = list_sites(plan_all_moves(topology, lift_restrictions(load), options_).moves);
 }
 
 void Controller::finish_move(ShardId shard, const ClusterLoad& load, ControllerStep& step) const {

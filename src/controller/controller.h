@@ -59,7 +59,7 @@ class Controller {
   void finish_move(ShardId shard, const ClusterLoad& load, ControllerStep& step) const;
   void cancel_move_if_blocked(ShardId shard, const ClusterLoad& load, Time now, ControllerStep& step);
   // `plan` is that of the current step.
-  void update_balanced_sites(const MovePlan& plan, const ClusterLoad& load);
+  void update_unbalanced_sites(const MovePlan& plan, const ClusterLoad& load);
   void mark_drained_nodes(const ClusterLoad& load, ControllerStep& step);
 
   const ControllerOptions options_;
@@ -68,7 +68,7 @@ class Controller {
   MoveTracker move_tracker_;
   RateHistory rate_history_;
   SlowNodeTracker slow_nodes_;
-  std::set<SiteId> balanced_sites_;
+  std::set<SiteId> unbalanced_sites_;
   SplitPlanner split_planner_{options_};
   // Until when a node gets no new copy, after a move to it has stalled.
   std::map<NodeId, Time> exclusion_ends_;

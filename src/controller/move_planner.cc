@@ -18,6 +18,10 @@ constexpr uint32_t kRoundTripResolutionMs = 20;
 // A copy leaves a slow node only once that has been slow for as long as the move takes at this rate. So a
 // move that proves needless at most doubles the disturbance.
 constexpr uint64_t kMoveBytesPerSecond = 64 << 20;
+// Until a node has been slow for this long, it loses only the leaders with this many times the mean log rate.
+// A slow machine cannot keep up with those, whereas it only delays the others.
+constexpr Duration kEvacuationDelay = std::chrono::seconds(45);
+constexpr double kBusyShardFactor = 1.5;
 
 class MovePlanner {
  public:
@@ -155,8 +159,14 @@ class MovePlanner {
     const NodeLoad& source_load = load_.nodes[source];
     if (source_load.slow_duration == Duration(0) || source_load.report == nullptr) return;
     const auto get_index = [&](ShardId shard) { return plan_.topology.find_replica_index(shard, source); };
+    double total_log_rate = 0;
+    for (const ShardLoad& shard : load_.shards) total_log_rate += static_cast<double>(shard.log_rate);
+    const double busy_log_rate = kBusyShardFactor * total_log_rate / static_cast<double>(load_.shards.size());
     std::vector<ShardId> shards;
     for (ShardId shard = 0; shard < load_.shards.size(); ++shard) {
+      const bool is_busy_leader =
+          get_index(shard) == 0 && static_cast<double>(load_.shards[shard].log_rate) >= busy_log_rate;
+      if (!is_busy_leader && source_load.slow_duration < kEvacuationDelay) continue;
       const std::chrono::seconds move_duration(load_.shards[shard].stored_bytes / kMoveBytesPerSecond);
       if (get_index(shard) >= 0 && !get_shard(shard).is_pinned && source_load.slow_duration >= move_duration)
         shards.push_back(shard);
@@ -203,7 +213,7 @@ class MovePlanner {
         if (get_site(node) == site && balance_.has_share(node)) copies.emplace_back(shard, index);
       }
     }
-    bool is_balanced = load_.balanced_sites.contains(site);
+    bool is_balanced = !load_.unbalanced_sites.contains(site);
     while (const std::optional<PlannedMove> move = find_best_move(site, copies, is_balanced)) {
       is_balanced = false;
       start_move(*move);
@@ -219,7 +229,9 @@ class MovePlanner {
       if (!can_start_optional_move(shard)) continue;
       const NodeId source = get_shard(shard).replicas[index];
       for (const NodeId target : site_nodes_[site]) {
-        if (!balance_.has_share(target)) continue;
+        if (!balance_.has_share(target) ||
+            is_much_slower(*load_.nodes[target].report, *load_.nodes[source].report))
+          continue;
         const double gain = balance_.rate_move(shard, index, target, is_site_balanced);
         if (gain <= best_gain || !can_receive(shard, source, target) || !has_free_slot(target)) continue;
         best_gain = gain;

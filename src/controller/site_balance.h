@@ -27,7 +27,7 @@ class SiteBalance {
 
   // Returns a positive value if the move of a copy of `shard` to `target`, at the same site, is worth its
   // cost. It is the mean difference between the two nodes, in the dimensions of the copy's load.
-  // See ClusterLoad::balanced_sites for `is_site_balanced`.
+  // See ClusterLoad::unbalanced_sites for `is_site_balanced`.
   double rate_move(ShardId shard, int replica_index, NodeId target, bool is_site_balanced) const;
   // Returns a value that is lowest for the node of a site that the copy unbalances least.
   double rate_target(ShardId shard, int replica_index, NodeId target) const;

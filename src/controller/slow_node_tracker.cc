@@ -14,8 +14,8 @@ constexpr uint32_t kSevereWakeDelayUs = 3000;
 constexpr uint64_t kSlowFactor = 3;
 // Below this many log bytes per second at a site, its latency is not worth any move.
 constexpr uint64_t kMinSiteLogRate = 256 << 10;
-// Shorter bursts of other tenants end before a move does.
-constexpr Duration kMinSlowDuration = std::chrono::seconds(6);
+// Most bursts of other tenants end sooner, and a move adds to the node's load for several seconds.
+constexpr Duration kMinSlowDuration = std::chrono::seconds(15);
 // A node is avoided for this long after it was last slow. That doubles if it is slow again within
 // kMaxBackoff.
 constexpr Duration kMinBackoff = std::chrono::minutes(4);

@@ -33,15 +33,25 @@ class SlowNodeTest : public testing::Test {
   std::vector<NodeId> nodes_{cluster_.get_node("tokyo-1")};
 };
 
-TEST_F(SlowNodeTest, MovesTheBusiestLeaderFirstAndThenEachCopyOnce) {
+TEST_F(SlowNodeTest, MovesABusyLeaderSoonAndNothingElse) {
+  ShardId shard = 0;
+  while (cluster_.topology.shards[shard].replicas[0] != nodes_[0]) ++shard;
+  cluster_.log_rates[shard] = 2 * kMebibyte;
+  make_slow(0, 25s);
+  EXPECT_NE(cluster_.topology.shards[shard].replicas[0], nodes_[0]);
+  EXPECT_EQ(cluster_.count_changes("(slow_node)"), 1);
+}
+
+TEST_F(SlowNodeTest, GetsNoCopiesBackFromANewController) {
+  make_slow(0, 80s);
+  cluster_.restart_controller();
+  make_slow(0, 1min);
+  EXPECT_EQ(cluster_.count_changes("to tokyo-1"), 0);
+}
+
+TEST_F(SlowNodeTest, MovesEachCopyOfALastinglySlowNodeOnce) {
   const size_t copy_count = count_copies(0);
-  ShardId busiest_shard = 79;
-  while (cluster_.topology.shards[busiest_shard].replicas[0] != nodes_[0]) busiest_shard = busiest_shard - 1;
-  cluster_.log_rates[busiest_shard] += kMebibyte / 10;
-  make_slow(0, 40s);
-  ASSERT_THAT(cluster_.changes, testing::Not(testing::IsEmpty()));
-  EXPECT_THAT(cluster_.changes[0], testing::StartsWith("moving shard " + std::to_string(busiest_shard) +
-                                                       " from tokyo-1 to tokyo-"));
+  make_slow(0, 80s);
   EXPECT_EQ(count_copies(0), 0);
   EXPECT_EQ(cluster_.count_changes("(slow_node)"), copy_count);
   EXPECT_EQ(cluster_.count_changes("(balance)"), 0);
@@ -50,7 +60,7 @@ TEST_F(SlowNodeTest, MovesTheBusiestLeaderFirstAndThenEachCopyOnce) {
 
 TEST_F(SlowNodeTest, ReturnsTheCopiesAfterABackoffThatDoubles) {
   for (const Duration backoff : {4min, 8min, 16min}) {
-    make_slow(0, 1min);
+    make_slow(0, 80s);
     cluster_.run_for(backoff - 5s);
     EXPECT_EQ(count_copies(0), 0);
     cluster_.run_for(1min);
@@ -60,8 +70,8 @@ TEST_F(SlowNodeTest, ReturnsTheCopiesAfterABackoffThatDoubles) {
 
 TEST_F(SlowNodeTest, IgnoresShortBursts) {
   for (int count = 0; count < 20; ++count) {
-    make_slow(0, 3s);
-    cluster_.run_for(4s);
+    make_slow(0, 12s);
+    cluster_.run_for(15s);
   }
   EXPECT_THAT(cluster_.changes, testing::IsEmpty());
 }
@@ -84,18 +94,18 @@ TEST_F(SlowNodeTest, MovesALargeCopyOnlyAfterAsLongAsTheMoveTakes) {
 }
 
 TEST_F(SlowNodeTest, AvoidsASecondNodeOnlyIfItIsVerySlowAndNeverAThird) {
-  make_slow(0, 40s);
-  make_slow(1, 40s);
+  make_slow(0, 70s);
+  make_slow(1, 70s);
   EXPECT_GT(count_copies(1), 0);
-  make_slow(1, 60s, 2 * kSlowDelayUs);
-  make_slow(2, 60s, 2 * kSlowDelayUs);
+  make_slow(1, 75s, 2 * kSlowDelayUs);
+  make_slow(2, 75s, 2 * kSlowDelayUs);
   EXPECT_EQ(count_copies(0), 0);
   EXPECT_EQ(count_copies(1), 0);
   EXPECT_EQ(cluster_.count_leaders(nodes_[2]), 8);
 }
 
 TEST_F(SlowNodeTest, StillRepairsToASlowNodeIfNoOtherCanTakeTheCopies) {
-  make_slow(0, 1min);
+  make_slow(0, 80s);
   for (int index = 1; index < 4; ++index) cluster_.topology.nodes[nodes_[index]].is_draining = true;
   cluster_.run_for(2min);
   EXPECT_EQ(cluster_.count_leaders(nodes_[0]), 16);

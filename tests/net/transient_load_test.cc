@@ -60,15 +60,10 @@ TEST_F(SharedUplinkTest, BacklogsLeaveRoomForTheOtherLinks) {
   run_links(2s);
   send_backlogs();
   run_links(10s);
-         links_[7].get_added_delay(0, Lane::kTransaction, 0.9).count(),
-         links_[7].get_added_delay(0, Lane::kTransaction, 0.99).count(),
-         links_[0].get_added_delay(0, Lane::kTransaction, 0.9).count(), get_backlog_bytes(0),
-         get_backlog_bytes(1), get_backlog_bytes(2), get_backlog_bytes(3));
-         EXPECT_LT(dropped_bytes_ / sent_bytes_, 0.02);
-         // A retransmission takes two such delays.
-         EXPECT_LT(links_.back().get_added_delay(0, Lane::kTransaction, 0.9), LinkPair::kDelay);
-         for (size_t index = 0; index < kBacklogLinkCount; ++index)
-           EXPECT_GT(get_backlog_bytes(index), 25'000'000);
+  EXPECT_LT(dropped_bytes_ / sent_bytes_, 0.02);
+  // A retransmission takes two such delays.
+  EXPECT_LT(links_.back().get_added_delay(0, Lane::kTransaction, 0.9), LinkPair::kDelay);
+  for (size_t index = 0; index < kBacklogLinkCount; ++index) EXPECT_GT(get_backlog_bytes(index), 25'000'000);
 }
 
 TEST_F(SharedUplinkTest, RandomLossOnTheOtherLinksDoesNotStopBacklogs) {
@@ -97,10 +92,6 @@ TEST_F(TransientBottleneckTest, RateReturnsToTheEarlierTrafficWithinSecondsOfIts
   set_conditions({});
   run_traffic(3s);
   EXPECT_LT(get_deliveries(0, Lane::kTransaction).back().latency, kDelay + 20ms);
-  run_traffic(500ms);
-  printf("%d %f %ld\n", i, get_statistics(0).send_rate_limit,
-         get_deliveries(0, Lane::kTransaction).back().latency.count());
-}
 }
 
 }  // namespace
