@@ -15,7 +15,7 @@
 **The starvation.** The leaders' pool refuses no small piece, but pieces counted against a shard's guaranteed backlog. So a merchant's shard was always over its share, and started
 no transaction while the pool was full. The guarantee now covers an estimate of the shard's own part. `SmallNodeMemory.PiecesFromOtherShardsDoNotStarveTheTransactionsOfAShard` had almost all its sends refused before.
 
-**Result.** The tester's script peaks at 446 MiB instead of 613, and at 253 with a budget of 256 MiB, in one run each on twelve cores. No test runs this load on real processes.
+**Result.** The tester's script peaks at 446, 434 and 440 MiB instead of 613, on twelve cores. One run with a budget of 256 MiB reached 253. No test runs this load on real processes.
 
 **Cost.** With 512 MiB, storage has 144 instead of 208 MiB. The node that takes over still refuses about 6% of the sends as `write_memory`, for as long as the outage lasts.
 
