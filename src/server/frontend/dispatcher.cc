@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/prefetch.h"
@@ -130,7 +131,7 @@ void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, 
     send.resend_deadline = now + resend_timeout;
     // NOLINTNEXTLINE(modernize-avoid-c-arrays)
     send.request = std::make_unique_for_overwrite<char[]>(bytes.size());
-    std::ranges::copy(bytes, send.request.get());
+    std::memcpy(send.request.get(), bytes.data(), bytes.size());
   }
   sink.get_window().add_send(send.request_bytes, send.has_results);
   if (pacer != nullptr) pacer->add_read(read_group, limits_.read_timeout_clock());
@@ -287,13 +288,19 @@ void Dispatcher::route_batch(const AnswerBatch& batch, Time now) {
   statistics_.dropped_results.add_amount(batch.dropped_result_count);
 }
 
-void Dispatcher::route_answer(uint32_t slot, Answer answer, Time now) {
+void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
   TIDELINE_CHECK(slot < sends_.get_slot_count() && sends_[slot].sink != nullptr);
   PendingSend& send = sends_[slot];
-  if (answer.verdict.outcome == Outcome::kAborted && send.request != nullptr) {
-    if (try_schedule_resend(slot, answer, now)) return;
-    answer.retry_after_ms = resend_schedule_.draw_retry_after_ms(answer.verdict.cause, now);
-  }
+  if (answer.verdict.outcome != Outcome::kAborted || send.request == nullptr)
+    return return_answer(slot, answer, now);
+  if (try_schedule_resend(slot, answer, now)) return;
+  Answer delayed_answer = answer;
+  delayed_answer.retry_after_ms = resend_schedule_.draw_retry_after_ms(answer.verdict.cause, now);
+  return_answer(slot, delayed_answer, now);
+}
+
+void Dispatcher::return_answer(uint32_t slot, const Answer& answer, Time now) {
+  PendingSend& send = sends_[slot];
   SendWindow& window = send.sink->get_window();
   ReadPacer* const pacer = send.has_results ? send.sink->get_read_pacer() : nullptr;
   const ReadPacer::ReadState read_state{send.has_answer, send.has_retained_results};

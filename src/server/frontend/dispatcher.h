@@ -130,7 +130,10 @@ class Dispatcher {
   void start_resends(Time now);
   void submit_batch(size_t worker_index);
   void route_batch(const AnswerBatch& batch, Time now);
-  void route_answer(uint32_t slot, Answer answer, Time now);
+  // Schedules a resend, or else calls return_answer.
+  void route_answer(uint32_t slot, const Answer& answer, Time now);
+  // Passes `answer` to the send's call. A final one releases the slot.
+  void return_answer(uint32_t slot, const Answer& answer, Time now);
   void record_slow_request(uint32_t slot, const Verdict& verdict, Time now);
   void write_bounded_answer(const PendingSend& send, const Answer& answer);
   void count_failure(const Verdict& verdict);
