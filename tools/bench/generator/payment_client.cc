@@ -61,8 +61,8 @@ PaymentClient::PaymentClient(const ClusterConfig& config, const RunPlan& plan, c
       encoder_(workload, accounts, run_id_),
       ledger_(plan, workload, accounts),
       tokens_(config.cluster_id, workload.has_snapshot_reads() ? accounts.get_id_count() : 0),
-      client_(add_failure_callback(remove_pending_limits(options))),
-      resolver_(make_resolution_options(std::move(options))) {}
+      resolution_options_(make_resolution_options(options)),
+      client_(add_failure_callback(remove_pending_limits(std::move(options)))) {}
 
 PaymentClient::~PaymentClient() {
   // client_ outlives resolver_, so its callbacks must stop using that first.
@@ -289,6 +289,7 @@ void PaymentClient::record_resolved_outcome(const Request& request, const client
 void PaymentClient::start_resolutions() {
   for (; !is_closing_ && !unknown_requests_.empty() && resolution_count_ < kMaxPendingResolutions;
        ++resolution_count_) {
+    if (!resolver_) resolver_.emplace(resolution_options_);
     resolve_outcome(unknown_requests_.front());
     unknown_requests_.pop_front();
   }
@@ -303,7 +304,7 @@ void PaymentClient::resolve_outcome(const std::shared_ptr<const UnknownRequest>&
   if (unknown->request.payment.kind != PaymentKind::kInteractive) {
     client::Transaction transaction;
     encoder_.build_transaction(unknown->request.payment, transaction);
-    resolver_.submit(transaction, {.on_final = pass_result}, options);
+    resolver_->submit(transaction, {.on_final = pass_result}, options);
     return;
   }
   // An interactive commit cannot be resent, and may still be in flight. So another transaction claims its
@@ -311,10 +312,10 @@ void PaymentClient::resolve_outcome(const std::shared_ptr<const UnknownRequest>&
   const auto handle_claim = [this, unknown, pass_result](const client::Result& result) {
     if (result.is_committed()) return pass_result(std::nullopt);
     if (result.outcome != Outcome::kIdConflict) return pass_result(result);
-    resolver_.submit_look_up(unknown->id_partition, unknown->request_id, {.on_final = pass_result});
+    resolver_->submit_look_up(unknown->id_partition, unknown->request_id, {.on_final = pass_result});
   };
-  resolver_.submit(client::Transaction().remove(unknown->id_partition, "unused"), {.on_final = handle_claim},
-                   options);
+  resolver_->submit(client::Transaction().remove(unknown->id_partition, "unused"), {.on_final = handle_claim},
+                    options);
 }
 
 void PaymentClient::finish_resolution(std::shared_ptr<const UnknownRequest> unknown,

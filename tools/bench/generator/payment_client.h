@@ -113,9 +113,12 @@ class PaymentClient {
   size_t resolution_count_ = 0;
   bool is_closing_ = false;
   client::Transaction transaction_;
+  const client::ClientOptions resolution_options_;
   // Last, because their destructors run callbacks. Those of resolver_ pass their results to client_'s thread.
   client::Client client_;
-  client::Client resolver_;
+  // Created for the first unknown outcome. gRPC has one epoll set per process, so an idle client's thread
+  // would be woken by every message for client_.
+  std::optional<client::Client> resolver_;
 };
 
 }  // namespace tideline::bench
