@@ -85,9 +85,9 @@ class Client {
   // request, or no archiver has served it for ClientOptions::timeout.
   void read_feed(const FeedOptions& options, const std::function<bool(const FeedBatch&)>& consume) const;
 
-  // Runs `task` on the client's thread at `time`, or under load up to ClientOptions::batch_interval later.
-  // The rules of callbacks apply to it. What it submits is sent at once, without a switch of threads. A task
-  // that has not started when the client is destroyed never runs.
+  // Runs `task` on the client's thread at `time`, or under load up to one interval later: see
+  // ClientOptions::batch_interval. The rules of callbacks apply to it. What it submits is sent at once,
+  // without a switch of threads. A task that has not started when the client is destroyed never runs.
   void schedule_task(std::chrono::steady_clock::time_point time, std::function<void()> task);
 
  private:

@@ -31,7 +31,8 @@ struct ClientOptions {
   // this long. A node that does not respond at all gets half of it.
   std::chrono::milliseconds failover_timeout{1'000};
   // While requests arrive faster than this, they are sent in batches, at this interval or down to half of it.
-  // A request that finds the client idle is sent at once.
+  // If the node is busy or the client waits for a core, the interval grows up to four times, but not
+  // beyond 1.6 ms. A request that finds the client idle is sent at once.
   std::chrono::microseconds batch_interval{400};
   // Bounds on unfinished requests. See Client::submit.
   size_t max_pending_requests = 250'000;

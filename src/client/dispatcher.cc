@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "client/completion_flag.h"
+#include "client/poll_schedule.h"
 #include "rpc/empty_polls.h"
 
 namespace tideline::client {
@@ -118,6 +119,7 @@ void Dispatcher::check_may_block(std::string_view name) const {
 void Dispatcher::run_loop() {
   Clock::time_point last_send_time;
   Clock::time_point wake_time;
+  PollSchedule poll_schedule(batch_interval_);
   while (true) {
     tasks_.run_due_tasks(Clock::now());
     if (!admit_new_requests()) return;
@@ -131,11 +133,11 @@ void Dispatcher::run_loop() {
         request_count > 1 || (request_count == 1 && now - last_send_time < batch_interval_);
     if (request_count > 0) last_send_time = now;
     if (is_loaded && !tracker_.has_queued_requests()) {
-      // A thread with little work can afford shorter pauses.
-      std::this_thread::sleep_for(
-          std::min(std::max(2 * (Clock::now() - wake_time), batch_interval_ / 2), batch_interval_));
+      std::this_thread::sleep_until(poll_schedule.plan_poll(wake_time, request_count, Clock::now()));
       wake_time = Clock::now();
-      handle_events(now);
+      const uint64_t message_count = tracker_.get_message_count();
+      handle_events({});
+      poll_schedule.record_poll(wake_time, tracker_.get_message_count() != message_count);
     } else {
       wait_for_work(std::min(update_time, tracker_.get_next_timer()));
       wake_time = Clock::now();

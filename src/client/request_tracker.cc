@@ -216,6 +216,7 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
   const Clock::time_point now = Clock::now();
   const std::span<const AnswerView> answers = batch.get_answers();
   bool has_confirmation = false;
+  ++message_count_;
   for (size_t index = 0; index < answers.size(); ++index) {
     // A request was last touched a round trip ago, and has left the cache.
     if (index % kPrefetchCount == 0) {

@@ -36,6 +36,8 @@ class RequestTracker final : public EndpointSet::Listener {
   size_t send_batch(Clock::time_point now);
   bool has_queued_requests() const { return !queued_tags_.empty(); }
   size_t get_active_count() const { return active_count_; }
+  // The number of AnswerBatch messages so far.
+  uint64_t get_message_count() const { return message_count_; }
   void end_all_requests();
 
   void handle_answers(int endpoint_index, const AnswerBatch& batch) override;
@@ -89,6 +91,7 @@ class RequestTracker final : public EndpointSet::Listener {
   // Indexed by Request::get_index. An element is null unless its request is active.
   std::vector<Request*> requests_;
   size_t active_count_ = 0;
+  uint64_t message_count_ = 0;
   std::deque<uint64_t> queued_tags_;
   DelayedSends delayed_sends_;
   // These also wait for resend_pacer_. The count omits the entries of ended requests.

@@ -18,6 +18,18 @@ const ReadResult& find_read(const Result& result, size_t operation_index, bool i
   return *read;
 }
 
+// Indexed by Cause.
+std::vector<std::string> list_cause_names() {
+  std::vector<std::string> names;
+  for (int cause = 0; cause <= v1::Cause_MAX; ++cause) {
+    std::string name =
+        v1::Cause_Name(static_cast<v1::Cause>(cause)).substr(std::string_view("CAUSE_").size());
+    for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+    names.push_back(std::move(name));
+  }
+  return names;
+}
+
 }  // namespace
 
 const Value& Result::get_value(size_t operation_index) const {
@@ -106,9 +118,9 @@ std::string_view to_string(AbortReason reason) {
 std::string to_string(Cause cause) {
   static_assert(static_cast<int>(Cause::kTimeUnknown) == v1::Cause_MAX);
   if (cause > Cause::kTimeUnknown) return std::to_string(static_cast<int>(cause));
-  std::string name = v1::Cause_Name(static_cast<v1::Cause>(cause)).substr(std::string_view("CAUSE_").size());
-  for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
-  return name;
+  // An overload puts a name into the message of most requests.
+  static const auto& names = *new std::vector(list_cause_names());
+  return names[static_cast<size_t>(cause)];
 }
 
 }  // namespace tideline::client
