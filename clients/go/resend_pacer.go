@@ -14,6 +14,8 @@ const (
 	maxGrowthCount   = 8
 	longWait         = 2 * time.Second
 	overloadHoldTime = 500 * time.Millisecond
+	// A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
+	renewalTime = 3 * time.Second
 	// With such a budget, the caller prefers to wait in an overload too.
 	minUnlimitedBudget = 1_000_000
 )
@@ -26,6 +28,7 @@ type resendPacer struct {
 	peakCount, growthCount  int
 	hasLongWait             bool
 	nextGrowthTime, holdEnd time.Duration
+	renewalEnd              time.Duration
 }
 
 func (p *resendPacer) isOverloaded(now time.Duration) bool {
@@ -54,8 +57,13 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 		p.credit = -maxResendCredit
 	}
 	hasBacklog := waitingCount > maxExemptRequestCount
-	if !p.isOverloaded(now) && (!hasBacklog || now >= p.holdEnd) {
-		p.peakCount, p.growthCount, p.hasLongWait = 0, 0, false
+	if p.isOverloaded(now) {
+		p.renewalEnd = now + renewalTime
+	} else if !hasBacklog || now >= p.holdEnd {
+		p.peakCount, p.growthCount, p.hasLongWait = 0, 0, now < p.renewalEnd
+		if p.hasLongWait {
+			p.growthCount = maxGrowthCount - 2
+		}
 	}
 	p.holdEnd = now + overloadHoldTime
 	// A caller that bounds its unfinished requests sets no new peak, however long they wait.

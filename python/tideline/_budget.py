@@ -18,6 +18,9 @@ _GROWTH_INTERVAL = 0.25
 _MAX_GROWTH_COUNT = 8
 _LONG_WAIT = 2.0
 _OVERLOAD_HOLD_TIME = 0.5
+# A pause of the refusals may not have been its end, so for this long after an overload, growth
+# for 0.5 s renews it.
+_RENEWAL_TIME = 3.0
 # With such a budget, the caller prefers to wait in an overload too.
 _MIN_UNLIMITED_BUDGET = 1_000_000
 
@@ -31,7 +34,7 @@ class ResendPacer:
         # Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
         self._peak_count = self._growth_count = 0
         self._has_long_wait = False
-        self._next_growth_time = self._hold_end = 0.0
+        self._next_growth_time = self._hold_end = self._renewal_end = 0.0
         self._requests: set[Request] = set()
         # Those whose delay has passed.
         self._due_requests: OrderedDict[Request, None] = OrderedDict()
@@ -43,9 +46,12 @@ class ResendPacer:
     def record_refusal(self, unfinished_count: int, now: float) -> None:
         self._credit = max(self._credit - _REFUSAL_COST, -_MAX_CREDIT)
         has_backlog = len(self._requests) > _MAX_EXEMPT_REQUEST_COUNT
-        if not self._is_overloaded(now) and (not has_backlog or now >= self._hold_end):
-            self._peak_count = self._growth_count = 0
-            self._has_long_wait = False
+        if self._is_overloaded(now):
+            self._renewal_end = now + _RENEWAL_TIME
+        elif not has_backlog or now >= self._hold_end:
+            self._peak_count = 0
+            self._has_long_wait = now < self._renewal_end
+            self._growth_count = _MAX_GROWTH_COUNT - 2 if self._has_long_wait else 0
         self._hold_end = now + _OVERLOAD_HOLD_TIME
         if not has_backlog or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
             return

@@ -23,9 +23,12 @@ class ResendPacer {
   void record_refusal(size_t waiting_count, size_t unfinished_count, Clock::time_point now) {
     credit_ = std::max(credit_ - kRefusalCost, -kMaxCredit);
     const bool has_backlog = waiting_count > kMaxExemptRequestCount;
-    if (!is_overloaded(now) && (!has_backlog || now >= hold_end_)) {
-      peak_count_ = growth_count_ = 0;
-      has_long_wait_ = false;
+    if (is_overloaded(now)) {
+      renewal_end_ = now + kRenewalTime;
+    } else if (!has_backlog || now >= hold_end_) {
+      peak_count_ = 0;
+      has_long_wait_ = now < renewal_end_;
+      growth_count_ = has_long_wait_ ? kMaxGrowthCount - 2 : 0;
     }
     hold_end_ = now + kOverloadHoldTime;
     if (!has_backlog || resend_budget_ >= kMinUnlimitedBudget) return;
@@ -71,6 +74,9 @@ class ResendPacer {
   static constexpr size_t kMaxGrowthCount = 8;
   static constexpr Clock::duration kLongWait = std::chrono::seconds(2);
   static constexpr Clock::duration kOverloadHoldTime = std::chrono::milliseconds(500);
+  // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s
+  // renews it.
+  static constexpr Clock::duration kRenewalTime = std::chrono::seconds(3);
   // With such a budget, the caller prefers to wait in an overload too.
   static constexpr size_t kMinUnlimitedBudget = 1'000'000;
 
@@ -82,6 +88,7 @@ class ResendPacer {
   bool has_long_wait_ = false;
   Clock::time_point next_growth_time_;
   Clock::time_point hold_end_;
+  Clock::time_point renewal_end_;
 };
 
 }  // namespace tideline::client

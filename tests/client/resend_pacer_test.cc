@@ -58,9 +58,20 @@ TEST_F(ResendPacerTest, BacklogThatGrowsForTwoSecondsEndsUntilRefusalsStop) {
   EXPECT_FALSE(pacer_.exceeds_budget(0, 256, now_));
   EXPECT_FALSE(pacer_.exceeds_budget(0, 257, now_ += 500ms));
 
+  now_ += 3s;
   waiting_count_ = 100'000;
-  record_refusals(pacer_, 1s, /*growth=*/1);
+  record_refusals(pacer_, 2s, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
+}
+
+TEST_F(ResendPacerTest, OverloadThatPausesIsRenewedAfterHalfSecond) {
+  record_refusals(pacer_, 3s, /*growth=*/1);
+  now_ += 1s;
+  wait_duration_ = {};
+  record_refusals(pacer_, 500ms, /*growth=*/1);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+  record_refusals(pacer_, 1ms, /*growth=*/1);
+  EXPECT_TRUE(pacer_.is_overloaded(now_));
 }
 
 TEST_F(ResendPacerTest, GrowingBacklogWaitsUntilRequestIsTwoSecondsOld) {

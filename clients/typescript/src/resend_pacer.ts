@@ -13,6 +13,10 @@ const GROWTH_INTERVAL_MS = 250;
 const MAX_GROWTH_COUNT = 8;
 const LONG_WAIT_MS = 2000;
 const OVERLOAD_HOLD_MS = 500;
+/**
+ * A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
+ */
+const RENEWAL_MS = 3000;
 /** With such a budget, the caller prefers to wait in an overload too. */
 const MIN_UNLIMITED_BUDGET = 1_000_000;
 
@@ -28,6 +32,7 @@ export class ResendPacer {
   #hasLongWait = false;
   #nextGrowthTime = -Infinity;
   #holdEnd = -Infinity;
+  #renewalEnd = -Infinity;
 
   constructor(private readonly resendBudget: number) {}
 
@@ -53,10 +58,12 @@ export class ResendPacer {
   recordRefusal(waitingCount: number, unfinishedCount: number, now: number): void {
     this.#credit = Math.max(this.#credit - REFUSAL_COST, -MAX_CREDIT);
     const hasBacklog = waitingCount > MAX_EXEMPT_REQUEST_COUNT;
-    if (!this.#isOverloaded(now) && (!hasBacklog || now >= this.#holdEnd)) {
+    if (this.#isOverloaded(now)) {
+      this.#renewalEnd = now + RENEWAL_MS;
+    } else if (!hasBacklog || now >= this.#holdEnd) {
       this.#peakCount = 0;
-      this.#growthCount = 0;
-      this.#hasLongWait = false;
+      this.#hasLongWait = now < this.#renewalEnd;
+      this.#growthCount = this.#hasLongWait ? MAX_GROWTH_COUNT - 2 : 0;
     }
     this.#holdEnd = now + OVERLOAD_HOLD_MS;
     // A caller that bounds its unfinished requests sets no new peak, however long they wait.

@@ -17,6 +17,8 @@ final class ResendPacer {
   private static final int MAX_GROWTH_COUNT = 8;
   private static final double LONG_WAIT_MS = 2000;
   private static final double OVERLOAD_HOLD_MS = 500;
+  // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
+  private static final double RENEWAL_MS = 3000;
   /** With such a budget, the caller prefers to wait in an overload too. */
   private static final int MIN_UNLIMITED_BUDGET = 1_000_000;
 
@@ -28,6 +30,7 @@ final class ResendPacer {
   private boolean hasLongWait;
   private double nextGrowthTime = Double.NEGATIVE_INFINITY;
   private double holdEnd = Double.NEGATIVE_INFINITY;
+  private double renewalEnd = Double.NEGATIVE_INFINITY;
 
   ResendPacer(int resendBudget) {
     this.resendBudget = resendBudget;
@@ -55,9 +58,12 @@ final class ResendPacer {
   void recordRefusal(int waitingCount, int unfinishedCount, double now) {
     credit = Math.max(credit - REFUSAL_COST, -MAX_CREDIT);
     boolean hasBacklog = waitingCount > MAX_EXEMPT_REQUEST_COUNT;
-    if (!isOverloaded(now) && (!hasBacklog || now >= holdEnd)) {
-      peakCount = growthCount = 0;
-      hasLongWait = false;
+    if (isOverloaded(now)) {
+      renewalEnd = now + RENEWAL_MS;
+    } else if (!hasBacklog || now >= holdEnd) {
+      peakCount = 0;
+      hasLongWait = now < renewalEnd;
+      growthCount = hasLongWait ? MAX_GROWTH_COUNT - 2 : 0;
     }
     holdEnd = now + OVERLOAD_HOLD_MS;
     // A caller that bounds its unfinished requests sets no new peak, however long they wait.
