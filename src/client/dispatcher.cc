@@ -132,7 +132,10 @@ void Dispatcher::run_loop() {
     const bool is_loaded =
         request_count > 1 || (request_count == 1 && now - last_send_time < batch_interval_);
     if (request_count > 0) last_send_time = now;
-    if (is_loaded && !tracker_.has_queued_requests()) {
+    if (has_unhandled_events_) {
+      wake_time = Clock::now();
+      handle_events({});
+    } else if (is_loaded && !tracker_.has_queued_requests()) {
       std::this_thread::sleep_until(poll_schedule.plan_poll(wake_time, request_count, Clock::now()));
       wake_time = Clock::now();
       const uint64_t message_count = tracker_.get_message_count();
@@ -169,6 +172,7 @@ void Dispatcher::handle_events(Clock::time_point deadline) {
   void* tag = nullptr;
   bool is_ok = false;
   std::optional<Clock::time_point> end_time;
+  has_unhandled_events_ = false;
   for (size_t empty_poll_count = 0; empty_poll_count < empty_poll_limit_;) {
     if (queue_.AsyncNext(&tag, &is_ok, convert_deadline(deadline)) != grpc::CompletionQueue::GOT_EVENT) {
       ++empty_poll_count;
@@ -183,7 +187,8 @@ void Dispatcher::handle_events(Clock::time_point deadline) {
     } else {
       Stream::handle_event(tag, is_ok);
     }
-    if (Clock::now() >= *end_time) return;
+    has_unhandled_events_ = Clock::now() >= *end_time;
+    if (has_unhandled_events_) return;
     deadline = {};
   }
 }

@@ -56,6 +56,8 @@ class Dispatcher {
   RequestPool pool_;
   RequestTracker tracker_;
   std::vector<Request*> new_requests_;
+  // The last handle_events ended at its time limit, so the thread must not sleep.
+  bool has_unhandled_events_ = false;
   // Set during the shutdown. Only the dispatcher's thread uses it.
   std::optional<size_t> remaining_submission_count_;
   std::thread thread_;

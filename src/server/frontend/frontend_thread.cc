@@ -50,7 +50,7 @@ void FrontendThread::run_loop() {
   TickClock& tick_clock = environment_.runtime.get_tick_clock();
   IterationPacer pacer;
   while (!should_stop_ || !environment_.calls.empty() || is_alarm_pending_) {
-    const bool has_backlog = !environment_.active_calls.empty();
+    const bool has_backlog = has_unhandled_events_ || !environment_.active_calls.empty();
     const Time now = read_monotonic_clock();
     const bool is_paced = !has_backlog && now < pacer.get_next_start();
     if (is_paced) {
@@ -89,6 +89,7 @@ void FrontendThread::wait_for_input() {
 bool FrontendThread::poll_events() {
   const Time deadline = environment_.now + 2 * environment_.limits.min_tick_period;
   bool has_events = false;
+  has_unhandled_events_ = false;
   const NodeMonitor& monitor = *environment_.services.monitor;
   const size_t empty_poll_limit =
       rpc::compute_empty_poll_limit(monitor.get_connections().open_count, monitor.get_frontends().size());
@@ -102,7 +103,8 @@ bool FrontendThread::poll_events() {
     handle_event(tag, is_ok);
     has_events = true;
     empty_poll_count = 0;
-    if (environment_.now >= deadline) break;
+    has_unhandled_events_ = environment_.now >= deadline;
+    if (has_unhandled_events_) break;
   }
   return has_events;
 }

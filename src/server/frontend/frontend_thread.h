@@ -32,6 +32,8 @@ class FrontendThread {
   AnswerQueue& answer_queue_;
   grpc::Alarm wakeup_alarm_;
   bool is_alarm_pending_ = false;
+  // The last poll ended at its deadline, so the thread must not sleep.
+  bool has_unhandled_events_ = false;
   Time next_tick_;
   NodeState last_state_ = NodeState::kStarting;
   std::vector<Call*> flushed_calls_;
