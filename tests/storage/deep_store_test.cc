@@ -157,6 +157,13 @@ TEST(PoorlyFilteredRunsTest, AreMergedEarlyOnlyIfThatSavesManyReads) {
   EXPECT_EQ(pick_poorly_filtered_runs(runs, UINT64_MAX).run_count, 0U);
 }
 
+TEST(PoorlyFilteredRunsTest, TwoAreMergedUnlessOneIsMuchLarger) {
+  std::vector<RunSummary> runs = {{100 << 20, "a", "z", 0.2}, {250 << 20, "a", "z", 0.4}};
+  EXPECT_EQ(pick_poorly_filtered_runs(runs, UINT64_MAX).run_count, 2U);
+  runs.back().size = 350 << 20;
+  EXPECT_EQ(pick_poorly_filtered_runs(runs, UINT64_MAX).run_count, 0U);
+}
+
 TEST(OpenTableCacheTest, ANewFileReplacesOneThatWasNotUsedAgain) {
   std::atomic<size_t> file_count = 0;
   std::atomic<size_t> memory_bytes = 0;

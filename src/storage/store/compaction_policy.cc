@@ -14,6 +14,8 @@ constexpr uint64_t kMinSkippedTombstoneCount = 1'000'000;
 // Per new request id. A disk read costs as much CPU as rewriting about a hundred rows.
 constexpr double kMinPoorRunReadCount = 0.02;
 constexpr double kMinSavedReadCount = 0.1;
+// Two runs merge if neither is over three times the other. journal/decisions/deep-stores.md compares rules.
+constexpr TieringRule kPoorRunRule{2, 4.0 / 3, SIZE_MAX};
 
 // Returns the largest number of runs whose ranges contain one key.
 size_t get_overlap_depth(std::span<const RunSummary> runs) {
@@ -51,7 +53,7 @@ RunWindow pick_compaction(std::span<const RunSummary> runs, const TieringRule& r
       if (input_bytes > max_bytes) break;
       max_size = std::max(max_size, size);
       if (count >= rule.min_run_count && count > window.run_count &&
-          max_size * rule.min_growth_factor <= total_size) {
+          static_cast<double>(max_size) * rule.min_growth_factor <= static_cast<double>(total_size)) {
         window = {first_index, count};
       }
     }
@@ -69,7 +71,7 @@ RunWindow pick_poorly_filtered_runs(std::span<const RunSummary> runs, uint64_t m
   const auto poor_runs = std::ranges::find_if(
       runs, [](const RunSummary& run) { return run.reads_per_new_id >= kMinPoorRunReadCount; });
   const auto first_index = static_cast<size_t>(poor_runs - runs.begin());
-  RunWindow window = pick_compaction(runs.subspan(first_index), {3, 2, SIZE_MAX}, max_bytes);
+  RunWindow window = pick_compaction(runs.subspan(first_index), kPoorRunRule, max_bytes);
   window.first_index += first_index;
   double total_read_count = 0;
   double min_read_count = 1;

@@ -29,7 +29,7 @@ struct RunWindow {
 struct TieringRule {
   size_t min_run_count = 0;
   // The least ratio of a window's size to that of its largest run.
-  uint64_t min_growth_factor = 0;
+  double min_growth_factor = 0;
   // A read touches few of a set of almost disjoint runs, so this many of them may accumulate.
   size_t min_disjoint_run_count = 0;
 };
