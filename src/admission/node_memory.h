@@ -19,6 +19,9 @@ struct NodeMemoryLimits {
   // Unacknowledged packets: those with epochs, and those with requests and results.
   size_t epoch_packet_bytes = MemoryPool::kUnlimitedBytes;
   size_t control_packet_bytes = MemoryPool::kUnlimitedBytes;
+  // The packets of Lane::kBulk, and the chunks that a snapshot's receiver has requested. With 0, they count
+  // towards epoch_packet_bytes.
+  size_t bulk_packet_bytes = 0;
   // A leader sends a larger epoch only once its own log has synced it.
   size_t unsynced_epoch_bytes = MemoryPool::kUnlimitedBytes;
   // Large results that the gateways keep until they are confirmed.
@@ -52,7 +55,9 @@ struct NodeMemory {
         snapshot_reads(limits.snapshot_read_bytes, kMaxShardCount + 1),
         loaded_values(limits.loaded_value_bytes, kMaxShardCount),
         epoch_packets(limits.epoch_packet_bytes, kMaxNodeCount),
-        control_packets(limits.control_packet_bytes, kMaxNodeCount) {}
+        control_packets(limits.control_packet_bytes, kMaxNodeCount),
+        separate_bulk_packets(limits.bulk_packet_bytes, kMaxNodeCount),
+        bulk_packets(limits.bulk_packet_bytes > 0 ? separate_bulk_packets : epoch_packets) {}
 
   // The holders are shards.
   MemoryPool leaders;
@@ -66,6 +71,8 @@ struct NodeMemory {
   // The holders are the receiving nodes.
   MemoryPool epoch_packets;
   MemoryPool control_packets;
+  MemoryPool separate_bulk_packets;
+  MemoryPool& bulk_packets;
   CatchUpSpace catch_up_space;
   // The open records of all replicas, which have yet to reach a write buffer. It only counts them.
   MemoryPool open_records{MemoryPool::kUnlimitedBytes};

@@ -183,7 +183,7 @@ class Worker::State {
     iteration_read_bytes_ = 0;
     read_server.begin_iteration();
     const bool is_heartbeat = services.clock.now >= next_heartbeat_;
-    const size_t epoch_packet_bytes = services.memory->epoch_packets.get_total_bytes();
+    const size_t epoch_packet_bytes = count_epoch_packet_bytes();
     // Waiting sends and snapshot reads depend on stores, whose progress is no input of a replica.
     if (is_heartbeat || get_queued_send_count() > 0 || read_server.get_read_count() > 0)
       schedule.activate_all_replicas();
@@ -213,7 +213,7 @@ class Worker::State {
     publisher_.send_state(host_);
     // The leaders share the memory for packets, and the first takes all that is freed. So each is first in
     // turn, for one iteration that uses some of it.
-    if (services.memory->epoch_packets.get_total_bytes() != epoch_packet_bytes) schedule.rotate_leaders();
+    if (count_epoch_packet_bytes() != epoch_packet_bytes) schedule.rotate_leaders();
     schedule.finish_iteration();
     // A worker that leads a busy shard keeps a timer running, whose delay shows whether it lacks CPU time.
     if (!is_heartbeat && services.counters.epochs_sealed != sealed_epoch_count)
@@ -251,6 +251,11 @@ class Worker::State {
   static constexpr size_t kPieceBatchSize = 16;
   // A larger epoch is charged to the follower's memory, and applied, without ReplicaSchedule's delay.
   static constexpr size_t kMaxDeferredEpochBytes = size_t{16} << 10;
+
+  size_t count_epoch_packet_bytes() const {
+    const NodeMemory& memory = *services.memory;
+    return memory.epoch_packets.get_total_bytes() + memory.separate_bulk_packets.get_total_bytes();
+  }
 
   void run_arrived_pieces() {
     arrived_piece_count_ = 0;

@@ -83,6 +83,17 @@ TEST_F(OutboxTest, LargeEpochIsSentWithoutACopy) {
   EXPECT_GE(memory_->epoch_packets.get_total_bytes(), limits_.open_packet_bytes);
 }
 
+TEST_F(OutboxTest, BulkLaneWithItsOwnPoolLeavesThatOfTheEpochsFree) {
+  const auto memory = std::make_shared<NodeMemory>(
+      NodeMemoryLimits{.epoch_packet_bytes = kPoolBytes, .bulk_packet_bytes = 4 * kPoolBytes});
+  const Outbox outbox(cluster_view_, memory, limits_, kNodeCount, 0, 0, std::vector<uint16_t>{0});
+  MemoryCharge chunks(memory->bulk_packets, 1, kPoolBytes);
+  EXPECT_TRUE(outbox.has_capacity(1, Lane::kBulk));
+  chunks.set_bytes(2 * kPoolBytes);
+  EXPECT_FALSE(outbox.has_capacity(1, Lane::kBulk));
+  EXPECT_TRUE(outbox.has_capacity(1, Lane::kReplication));
+}
+
 TEST_F(OutboxTest, LargeMessageCountsFromItsQueueingUntilTheHostReleasesIt) {
   queue_message(1, kPoolBytes);
   EXPECT_FALSE(outbox_.has_capacity(1, Lane::kControl));

@@ -125,8 +125,8 @@ class Outbox {
   using LanePackets = std::array<ByteBuffer, kLaneCount>;
 
   MemoryPool& get_pool(Lane lane) const {
-    return lane == Lane::kReplication || lane == Lane::kBulk ? memory_->epoch_packets
-                                                             : memory_->control_packets;
+    if (lane == Lane::kBulk) return memory_->bulk_packets;
+    return lane == Lane::kReplication ? memory_->epoch_packets : memory_->control_packets;
   }
   bool has_link_capacity(NodeId receiver, Lane lane) const;
   size_t count_disconnected_bytes(const MemoryPool& pool) const;

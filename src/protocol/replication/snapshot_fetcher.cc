@@ -16,6 +16,12 @@ constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(150);
 // A transfer waits for a silent source as long as it has received from it, up to this long.
 constexpr Duration kMaxSourceWait = std::chrono::minutes(5);
 
+// Returns the memory for the windows of all transfers to a node. The rest of the pool is for what it sends.
+size_t get_window_bytes(const NodeMemory& memory) {
+  const bool is_pool_shared = &memory.bulk_packets == &memory.epoch_packets;
+  return memory.bulk_packets.get_limit_bytes() / 4 * (is_pool_shared ? 2 : 3);
+}
+
 ChunkDemand decode_demand(std::string_view request) {
   ChunkDemand demand;
   TIDELINE_CHECK(decode(request, demand));
@@ -60,9 +66,13 @@ void SnapshotFetcher::choose_source(Transfer& transfer, const SnapshotOffer& off
   });
   if (sources.size() > 1) std::erase(sources, transfer.source);
   if (sources.empty() || sources.front() == transfer.source) return;
-  std::ranges::sort(sources, {},
-                    [&](NodeId node) { return context_.cluster_view.get_normal_round_trip(node); });
+  const auto get_round_trip = [&](NodeId node) { return context_.cluster_view.get_normal_round_trip(node); };
+  std::ranges::sort(sources, {}, get_round_trip);
   sources.resize(std::min<size_t>(sources.size(), 2));
+  // If memory limits the windows, a second source adds no throughput, and a farther one lowers it.
+  if (get_window_bytes(context_.memory) < SnapshotRequest::kMaxPendingCount * SnapshotChunk::kChargedBytes &&
+      get_round_trip(sources.back()) > get_round_trip(sources.front()) * 5 / 4)
+    sources.pop_back();
   // The choice is the same after a restart and for a second snapshot, which both reuse files.
   std::ranges::sort(sources);
   const auto local_source = std::ranges::find(sources, topology.nodes[context_.node].site,
@@ -143,8 +153,8 @@ void SnapshotFetcher::on_chunk_stored() {
   transfer.progress.received_bytes = demand.received_bytes;
   transfer.progress.total_bytes = demand.total_bytes;
   const bool has_spare_memory =
-      context_.memory.epoch_packets.get_total_bytes() + SnapshotChunk::kChargedBytes <
-      context_.options.memory_limits.epoch_packet_bytes / 2;
+      context_.memory.bulk_packets.get_total_bytes() + SnapshotChunk::kChargedBytes <
+      get_window_bytes(context_.memory);
   // With many chunks queued, the disk is the limit.
   const bool may_grow =
       has_spare_memory && !is_link_full_ && queued_chunks_.size() <= request_times_.size() + 2;

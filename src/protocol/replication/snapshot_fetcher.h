@@ -17,7 +17,7 @@ namespace tideline {
 class SnapshotFetcher {
  public:
   explicit SnapshotFetcher(ReplicaState& replica)
-      : replica_(replica), context_(replica.context), charge_(context_.memory.epoch_packets, context_.node) {}
+      : replica_(replica), context_(replica.context), charge_(context_.memory.bulk_packets, context_.node) {}
 
   // Starts, continues or resumes the transfer. The leader repeats its offer with every heartbeat.
   void handle_offer(const SnapshotOffer& offer);

@@ -8,7 +8,7 @@ constexpr Duration kCapacityPollInterval = std::chrono::milliseconds(2);
 }  // namespace
 
 void SnapshotServer::handle_request(NodeId sender, const SnapshotRequest& request) {
-  Receiver& receiver = receivers_.try_emplace(sender, context_.memory.epoch_packets, sender).first->second;
+  Receiver& receiver = receivers_.try_emplace(sender, context_.memory.bulk_packets, sender).first->second;
   if (request.is_first) receiver.requests.clear();
   if (receiver.requests.size() < SnapshotRequest::kMaxPendingCount)
     receiver.requests.push_back(
@@ -29,9 +29,9 @@ void SnapshotServer::serve_request(NodeId node, Receiver& receiver) {
   if (replica_.applier.get_applied_index() < request.min_epoch.index) return;
   // This replica has another history.
   if (!replica_.log.contains_epoch(request.min_epoch)) return receiver.requests.clear();
-  // The rest of the pool is for the epochs that transactions wait for.
-  const bool has_spare_memory = context_.memory.epoch_packets.get_total_bytes() <
-                                context_.options.memory_limits.epoch_packet_bytes / 4 * 3;
+  // The rest of the pool is for epochs.
+  const bool has_spare_memory =
+      context_.memory.bulk_packets.get_total_bytes() < context_.memory.bulk_packets.get_limit_bytes() / 4 * 3;
   if (!context_.outbox.has_capacity(node, Lane::kBulk) || (!request.is_first && !has_spare_memory))
     return context_.clock.request_wakeup(context_.clock.now + kCapacityPollInterval);
   receiver.read_sequence = request.sequence;

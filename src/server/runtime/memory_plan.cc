@@ -28,6 +28,10 @@ constexpr uint64_t kAppendCopyCount = 9;
 constexpr uint64_t kMinAppendedBytes = 2 * kMaxAppendedBytes;
 // Holds the largest epoch: the appends and the puts of one transaction on one shard.
 constexpr uint64_t kMinPacketBacklogBytes = kMaxAppendedBytes + 2 * kMaxTransactionBytes;
+// A snapshot or a catch-up moves at most half of its pool in one round trip. So they get their own pool, from
+// the budget beyond the first constant, if that of the epochs is smaller.
+constexpr uint64_t kMaxBudgetWithoutBulkBytes = uint64_t{256} << 20;
+constexpr uint64_t kMaxBulkPacketBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinGrpcBytes = 2 * kMaxRequestMessageBytes;
 constexpr uint64_t kMaxGrpcBytes = uint64_t{1} << 30;
 // The front end and the gateway use a quarter of this for each send, beside its request and results.
@@ -89,6 +93,9 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   NodeMemoryLimits& limits = options.memory_limits;
   limits.leader_bytes = limits.follower_bytes = pooled_bytes_ / 4;
   limits.epoch_packet_bytes = pooled_bytes_ / 8;
+  const uint64_t bulk_bytes =
+      std::min(subtract_saturating(budget_bytes_, kMaxBudgetWithoutBulkBytes) / 8, kMaxBulkPacketBytes);
+  if (bulk_bytes > limits.epoch_packet_bytes) limits.bulk_packet_bytes = bulk_bytes;
   limits.unsynced_epoch_bytes = std::max(in_flight_bytes_ / 8, 2 * kMaxTransactionBytes);
   limits.control_packet_bytes = limits.retained_result_bytes = pooled_bytes_ / 8;
   // The shard that stores such results holds several copies, and may get them from every node.

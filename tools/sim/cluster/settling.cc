@@ -53,7 +53,8 @@ std::string find_placement_problem(const SimulatedCluster& cluster) {
 bool has_charges(const NodeMemory& memory) {
   return !memory.leaders.is_empty() || !memory.followers.is_empty() || !memory.retained_results.is_empty() ||
          !memory.write_results.is_empty() || !memory.snapshot_reads.is_empty() ||
-         !memory.loaded_values.is_empty() || !memory.epoch_packets.is_empty();
+         !memory.loaded_values.is_empty() || !memory.epoch_packets.is_empty() ||
+         !memory.bulk_packets.is_empty();
 }
 
 // Returns what keeps the cluster from being settled, or an empty string.

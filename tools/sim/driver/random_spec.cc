@@ -50,6 +50,9 @@ ProtocolOptions draw_options(Random& random) {
   if (random.draw_bool(0.2)) options.max_in_flight_bytes = random.draw_element({2048, 16384});
   if (random.draw_bool(0.25)) {
     options.memory_limits = draw_memory_limits(random);
+    // As on a real node, the bulk lane has its own pool if that of the epochs is small.
+    if (options.memory_limits.epoch_packet_bytes < options.memory_limits.control_packet_bytes)
+      options.memory_limits.bulk_packet_bytes = options.memory_limits.control_packet_bytes;
     options.queue_limits = draw_queue_limits(random);
   }
   return options;
