@@ -9,15 +9,19 @@ constexpr std::chrono::milliseconds kTaskPollInterval(1);
 
 }  // namespace
 
+StoreSet::~StoreSet() {
+  // The tables of a store keep its slot alive.
+  for (const auto& [shard, slot] : open_slots_) slot->store.reset();
+}
+
 DiskShardStore& StoreSet::open_store(ShardId shard, const Path& directory, size_t jitter, StoreHooks hooks) {
-  std::unique_lock lock(mutex_);
-  Slot& slot =
-      slots_.emplace_back(context_, [this, shard](const StorageError& error) { on_failure_(shard, error); });
-  lock.unlock();
-  slot.store = std::make_unique<DiskShardStore>(slot.context, directory, jitter, std::move(hooks));
-  lock.lock();
-  open_slots_[shard] = &slot;
-  return *slot.store;
+  const auto slot = std::make_shared<Slot>(
+      context_, [this, shard](const StorageError& error) { on_failure_(shard, error); });
+  slot->stop_signal.set_owner(slot);
+  slot->store = std::make_unique<DiskShardStore>(slot->context, directory, jitter, std::move(hooks));
+  const std::lock_guard lock(mutex_);
+  open_slots_[shard] = slot;
+  return *slot->store;
 }
 
 void StoreSet::close_store(ShardId shard) {
@@ -46,14 +50,15 @@ DiskShardStore& StoreSet::get_store(ShardId shard) const {
   return *open_slots_.at(shard)->store;
 }
 
-StoreSet::Slot* StoreSet::find_slot(ShardId shard) const {
+std::shared_ptr<StoreSet::Slot> StoreSet::find_slot(ShardId shard) const {
   const std::lock_guard lock(mutex_);
   const auto entry = open_slots_.find(shard);
   return entry == open_slots_.end() ? nullptr : entry->second;
 }
 
 void StoreSet::visit_store(ShardId shard, Visitor visit) const {
-  if (Slot* slot = find_slot(shard)) slot->stop_signal.run_task([&] { visit(*slot->store, slot->context); });
+  if (const std::shared_ptr<Slot> slot = find_slot(shard))
+    slot->stop_signal.run_task([&] { visit(*slot->store, slot->context); });
 }
 
 void StoreSet::visit_stores(Visitor visit) const {

@@ -4,7 +4,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -22,6 +21,7 @@ class StoreSet {
   // The threads of `context` must stop before the set is destroyed.
   StoreSet(StoreContext& context, FailureHandler on_failure)
       : context_(context), on_failure_(std::move(on_failure)) {}
+  ~StoreSet();
 
   // Throws StorageError. The result is valid until close_store.
   DiskShardStore& open_store(ShardId shard, const Path& directory, size_t jitter, StoreHooks hooks);
@@ -46,16 +46,14 @@ class StoreSet {
     std::unique_ptr<DiskShardStore> store;
   };
 
-  Slot* find_slot(ShardId shard) const;
+  std::shared_ptr<Slot> find_slot(ShardId shard) const;
   static void close_slot(Slot& slot);
 
   StoreContext& context_;
   const FailureHandler on_failure_;
   mutable std::mutex mutex_;
-  // Those of closed stores stay, because cancelled tasks and their tables refer to them until a pool drops
-  // them.
-  std::deque<Slot> slots_;
-  std::map<ShardId, Slot*> open_slots_;
+  // The slot of a closed store lives until its last cancelled task and its last table are gone.
+  std::map<ShardId, std::shared_ptr<Slot>> open_slots_;
 };
 
 }  // namespace tideline

@@ -166,6 +166,32 @@ TEST(ForkTest, ChildSurvivesTheDeletionOfItsParent) {
   EXPECT_EQ(node.compute_digest(), compute_expected_digest(kChildPartitions));
 }
 
+// The child's partitions are paused meanwhile.
+TEST(ForkTest, PreparedChildWaitsOnlyForTheNewTablesAndFourSyncs) {
+  SplitNode node;
+  std::atomic<size_t> sync_count = 0;
+  node.config.on_fork = [&](ShardId child) {
+    node.file_system.take_synced_paths();
+    node.storage->finish_fork(child, [&](const StoredReplica& /*replica*/) {
+      sync_count = std::ranges::count_if(node.file_system.take_synced_paths(), [](const std::string& path) {
+        return path.find("/shard-0") == std::string::npos && path.find("/log") == std::string::npos;
+      });
+    });
+  };
+  node.reopen();
+  write_rows(node.get_store(), {}, 1);
+  node.storage->prepare_fork(0, kChild);
+  wait_until([&] { return node.get_store().is_checkpoint_due(); });
+  node.file_system.set_blocked_suffix(".sst");
+  node.get_store().start_checkpoint({2});
+  node.get_store().fork_store(kChild, {1}, kChildPartitions);
+  node.file_system.set_blocked_suffix("shard-0/manifest.tmp");
+  wait_until([&] { return sync_count > 0; });
+  node.file_system.set_blocked_suffix(std::nullopt);
+  EXPECT_EQ(sync_count, 4U);
+  node.close();
+}
+
 TEST(ForkTest, SurvivesACrashAtEverySync) {
   const uint64_t expected_digest = compute_expected_digest(kChildPartitions);
   size_t sync_count = 0;

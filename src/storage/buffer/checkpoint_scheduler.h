@@ -1,8 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <functional>
+#include <list>
 #include <mutex>
 
 namespace tideline {
@@ -23,11 +23,15 @@ class CheckpointScheduler {
   explicit CheckpointScheduler(size_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
   void set_budget(size_t budget_bytes);
-  // The result lives as long as the scheduler.
+  // The result lives until remove_member.
   Member& add_member(std::function<void()> wake_worker) {
     const std::lock_guard lock(mutex_);
     members_.emplace_back().wake_worker = std::move(wake_worker);
     return members_.back();
+  }
+  void remove_member(const Member& member) {
+    const std::lock_guard lock(mutex_);
+    members_.remove_if([&](const Member& other) { return &other == &member; });
   }
 
   // All memory enters here, and is reconsidered at once: either a checkpoint can free it, or a flush will.
@@ -50,7 +54,7 @@ class CheckpointScheduler {
   std::atomic<size_t> budget_bytes_;
   std::atomic<size_t> memory_bytes_ = 0;
   std::mutex mutex_;
-  std::deque<Member> members_;
+  std::list<Member> members_;
 };
 
 }  // namespace tideline

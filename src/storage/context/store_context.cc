@@ -35,6 +35,16 @@ struct StoreContext::SharedState {
         maintenance_pool({"store-maintain", 4, 5}, stop_signal),
         removal_pool({"store-remove", 1, 5}, stop_signal),
         retry_pool({"store-retry", 1, 5}, stop_signal) {}
+  // A discarded task may post to any pool, so all stop before the first is destroyed.
+  ~SharedState() { stop_threads(); }
+
+  void stop_threads() {
+    completed_reads.stop_waiting();
+    for (ThreadPool* pool : {&read_pool, &scan_pool, &long_scan_pool, &unlimited_scan_pool, &flush_pool,
+                             &small_merge_pool, &medium_merge_pool, &large_merge_pool, &purge_pool,
+                             &digest_pool, &page_pool, &maintenance_pool, &removal_pool, &retry_pool})
+      pool->stop_threads();
+  }
 
   FileOwner file_owner;
   StoreCounters counters;
@@ -102,8 +112,10 @@ StoreContext::StoreContext(FileSystem& file_system, StopSignal& stop_signal, Mem
     : StoreContext(std::make_shared<SharedState>(file_system, stop_signal, budget), file_system, stop_signal,
                    budget) {}
 
+// It does not own the shared state, because a thread of a pool may destroy it, and cannot join itself.
 StoreContext::StoreContext(const StoreContext& parent, StopSignal& stop_signal)
-    : StoreContext(parent.shared_, parent.file_system, stop_signal, parent.budget) {}
+    : StoreContext({std::shared_ptr<SharedState>(), parent.shared_.get()}, parent.file_system, stop_signal,
+                   parent.budget) {}
 
 SortMemory StoreContext::take_sort_memory() {
   const std::lock_guard lock(shared_->sort_memory_mutex);
@@ -120,15 +132,6 @@ void StoreContext::recycle_sort_memory(SortMemory memory) {
   if (size <= budget.retained_sort_memory) shared_->sort_memories.push_back(std::move(memory));
 }
 
-void StoreContext::stop_threads() {
-  completed_reads.stop_waiting();
-  SharedState& state = *shared_;
-  for (ThreadPool* pool :
-       {&state.read_pool, &state.scan_pool, &state.long_scan_pool, &state.unlimited_scan_pool,
-        &state.flush_pool, &state.small_merge_pool, &state.medium_merge_pool, &state.large_merge_pool,
-        &state.purge_pool, &state.digest_pool, &state.page_pool, &state.maintenance_pool, &state.removal_pool,
-        &state.retry_pool})
-    pool->stop_threads();
-}
+void StoreContext::stop_threads() { shared_->stop_threads(); }
 
 }  // namespace tideline

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <stdexcept>
 #include <string>
 
@@ -44,6 +45,11 @@ class StopSignal {
   explicit StopSignal(std::function<void(const StorageError&)> on_failure, const StopSignal* parent = nullptr)
       : on_failure_(std::move(on_failure)), parent_(parent) {}
 
+  // `owner` is the object that contains this signal, and whatever else its tasks refer to.
+  void set_owner(std::weak_ptr<const void> owner) { owner_ = std::move(owner); }
+  // The result keeps that owner alive, if there is one.
+  std::shared_ptr<const StopSignal> get_reference() const { return {owner_.lock(), this}; }
+
   void request_stop() { is_stopped_ = true; }
   // Ends a long task early.
   void throw_if_stopped() const {
@@ -71,6 +77,7 @@ class StopSignal {
  private:
   std::function<void(const StorageError&)> on_failure_;
   const StopSignal* parent_;
+  std::weak_ptr<const void> owner_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<size_t> running_task_count_ = 0;
 };

@@ -59,17 +59,26 @@ class ThreadPool {
   bool is_stopping_ = false;
 };
 
-// Posts tasks to a shared ThreadPool, and runs them under a StopSignal of their own, which must outlive the
-// pool's threads. Thread-safe.
+// Posts tasks to a shared ThreadPool, and runs them under a StopSignal of their own, which must have an owner
+// or outlive the pool's threads. Thread-safe.
 class PoolHandle {
  public:
   PoolHandle(ThreadPool& pool, StopSignal& stop_signal) : pool_(pool), stop_signal_(stop_signal) {}
 
   void post_task(ThreadPool::Task task) const {
-    pool_.post_task([&stop_signal = stop_signal_, task = std::move(task)] { stop_signal.run_task(task); });
+    pool_.post_task(SignalTask{stop_signal_.get_reference(), stop_signal_, std::move(task)});
   }
 
  private:
+  // Unlike a lambda, it is certain to destroy `task` before `reference`.
+  struct SignalTask {
+    void operator()() const { stop_signal.run_task(task); }
+
+    std::shared_ptr<const StopSignal> reference;
+    StopSignal& stop_signal;
+    ThreadPool::Task task;
+  };
+
   ThreadPool& pool_;
   StopSignal& stop_signal_;
 };

@@ -80,14 +80,25 @@ void DiskShardStore::set_owned_partitions(const PartitionSet& partitions, uint64
 }
 
 void DiskShardStore::fork_store(ShardId child, const Checkpoint& checkpoint, const PartitionSet& partitions) {
-  const auto fork =
-      std::make_shared<StoreFork>(StoreFork{child, checkpoint, partitions, {}, &context_.stop_signal});
+  const auto fork = std::make_shared<StoreFork>(StoreFork{
+      child, checkpoint, partitions, {}, context_.stop_signal.get_reference(), started_checkpoint_count_});
   fork_ = fork;
-  // When this task runs, the last started checkpoint is durable, and no later one.
-  commit_queue_.post_task([this, fork] {
-    fork->version = std::make_shared<const Version>(versions_.get_version()->copy_without_filters());
-    hooks_.start_fork(fork);
-  });
+  {
+    const std::lock_guard lock(inbox_mutex_);
+    waiting_fork_ = fork;
+  }
+  // The child needs no manifest of this store, so the flush starts the fork unless it is already past that
+  // point. When this task runs, the last started checkpoint is durable, and no later one.
+  commit_queue_.post_task([this] { start_waiting_fork(*versions_.get_version()); });
+}
+
+void DiskShardStore::start_waiting_fork(const Version& version) {
+  std::unique_lock lock(inbox_mutex_);
+  if (!waiting_fork_ || waiting_fork_->flushed_buffer_count != version.flushed_buffer_count) return;
+  const std::shared_ptr<StoreFork> fork = std::move(waiting_fork_);
+  lock.unlock();
+  fork->version = std::make_shared<const Version>(version.copy_without_filters());
+  hooks_.start_fork(fork);
 }
 
 void DiskShardStore::complete_purge(const PurgeScope& log_scope) {
@@ -98,6 +109,7 @@ DiskShardStore::~DiskShardStore() {
   context_.counters.serving_store_count -= cache_ ? 1 : 0;
   context_.counters.filter_weight -= get_filter_weight(read_mode_);
   open_buffer_->close_buffer();
+  scheduler_.remove_member(scheduler_member_);
 }
 
 void DiskShardStore::request_checkpoint(EpochIndex index) {
@@ -245,7 +257,8 @@ void DiskShardStore::start_checkpoint(Checkpoint checkpoint) {
   commit_queue_.post_task([this, buffer = view_->buffers.front(), barrier = hooks_.make_log_barrier(),
                            horizons = horizons_, ownership = ownership_,
                            checkpoint = std::make_shared<const Checkpoint>(std::move(checkpoint))] {
-    versions_.flush_buffer(*buffer, checkpoint, horizons, ownership, barrier);
+    versions_.flush_buffer(*buffer, checkpoint, horizons, ownership, barrier,
+                           [this](const Version& version) { start_waiting_fork(version); });
     --context_.unfinished_table_job_count;
   });
   replace_open_buffer(view_->buffers);

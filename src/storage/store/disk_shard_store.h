@@ -24,7 +24,9 @@ struct StoreFork {
   PartitionSet partitions;
   std::shared_ptr<const Version> version;
   // That of the parent. Once it is stopped, the files of `version` may be gone.
-  const StopSignal* stop_signal = nullptr;
+  std::shared_ptr<const StopSignal> stop_signal;
+  // The Version::flushed_buffer_count that `version` needs.
+  uint64_t flushed_buffer_count = 0;
 };
 
 // What a store needs from the rest of its node. All but make_log_barrier may be called from any thread.
@@ -104,6 +106,8 @@ class DiskShardStore final : public ShardStore {
   bool is_after_all_requests(std::string_view stored_key) const;
   void update_read_mode();
   void serve_waiting_followers();
+  // Passes waiting_fork_ on if `version` has its tables.
+  void start_waiting_fork(const Version& version);
   // Calls `update` with the inbox and the snapshot request locked, then wakes the worker.
   void post_to_worker(absl::FunctionRef<void()> update);
   void delay_chunk_event();
@@ -175,6 +179,7 @@ class DiskShardStore final : public ShardStore {
   std::mutex inbox_mutex_;
   Inbox inbox_;
   std::string snapshot_request_;
+  std::shared_ptr<StoreFork> waiting_fork_;
 };
 
 }  // namespace tideline

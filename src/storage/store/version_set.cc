@@ -86,7 +86,8 @@ std::string get_manifest_role(const Path& directory) {
 
 }  // namespace
 
-std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory) {
+std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory,
+                                              std::vector<uint64_t>* stored_start_ids) {
   const FileOwner& owner = context.file_owner;
   const Path path = directory / kManifestName;
   std::vector<uint64_t> start_ids;
@@ -95,6 +96,7 @@ std::optional<std::string> read_manifest_file(const StoreContext& context, const
   const auto is_expected = [&](uint64_t id) { return id == owner.previous_start_id || id == owner.start_id; };
   if (bytes && owner.previous_start_id != 0 && std::ranges::none_of(start_ids, is_expected))
     throw_corruption(path, "{} is from another start of this node than its log");
+  if (stored_start_ids != nullptr) *stored_start_ids = std::move(start_ids);
   return bytes;
 }
 
@@ -146,14 +148,20 @@ VersionSet::VersionSet(StoreContext& context, Path directory, size_t jitter,
                  {make_planner(kStampedFamily, jitter)}}} {
   const Path manifest_path = directory_ / kManifestName;
   Manifest manifest;
-  if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_)) {
+  std::vector<uint64_t> start_ids;
+  if (const std::optional<std::string> bytes = read_manifest_file(context_, directory_, &start_ids)) {
     if (!decode_manifest(*bytes, manifest)) throw_corruption(manifest_path, "{} is malformed");
     manifest_bytes_ = bytes->size();
-    // The previous process may have stopped before this manifest was durable. The log names this start only
-    // after every manifest does.
     const FileOwner& owner = context_.file_owner;
-    owner.write_file(context_.file_system, manifest_path, get_manifest_role(directory_), *bytes,
-                     {owner.previous_start_id, owner.start_id});
+    if (owner.start_id != 0 && start_ids == std::vector{owner.start_id}) {
+      // A fork of this process has written both files durably.
+      has_marker_ = path_exists(directory_ / kCheckpointMarkerName);
+    } else {
+      // The previous process may have stopped before this manifest was durable. The log names this start only
+      // after every manifest does.
+      owner.write_file(context_.file_system, manifest_path, get_manifest_role(directory_), *bytes,
+                       {owner.previous_start_id, owner.start_id});
+    }
     ensure_marker();
   } else if (path_exists(directory_ / kCheckpointMarkerName)) {
     throw_corruption(manifest_path, "{} is missing");
@@ -204,7 +212,8 @@ void VersionSet::ensure_directory() {
 void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
                               std::shared_ptr<const Horizons> horizons,
                               std::shared_ptr<const StoreOwnership> ownership,
-                              absl::FunctionRef<void()> before_commit) {
+                              absl::FunctionRef<void()> before_commit,
+                              const std::function<void(const Version&)>& on_tables_synced) {
   ensure_directory();
   SortMemory sort_memory = context_.take_sort_memory();
   // Compactions add no key, so these runs cover the keys of those that will be behind the new ones.
@@ -242,6 +251,7 @@ void VersionSet::flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const C
     if (version.runs[family].size() > run_count)
       families_[family].planner.get_purge_schedule().record_change();
   }
+  if (on_tables_synced) on_tables_synced(version);
   commit_version(std::move(version));
   ++context_.counters.checkpoint_count;
 }

@@ -20,7 +20,8 @@ namespace tideline {
 // Read and write the encoded Manifest of the store in `directory`. Its file also names the owner, the
 // store and the start. A manifest of another start than the log's is corrupt, because a restore may have
 // discarded the epochs that it covers.
-std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory);
+std::optional<std::string> read_manifest_file(const StoreContext& context, const Path& directory,
+                                              std::vector<uint64_t>* stored_start_ids = nullptr);
 void write_manifest_file(const StoreContext& context, const Path& directory, const absl::Cord& manifest);
 // Returns the manifest of the store in `directory`, which is then durable, without writing a file. Returns
 // none if the store is damaged.
@@ -50,10 +51,12 @@ class VersionSet {
 
   void ensure_directory();
   // Adds the rows of `buffer`, and commits them with `checkpoint`, `horizons` and `ownership` after
-  // `before_commit` has returned. One thread at a time may call this or install_snapshot.
+  // `before_commit` has returned. `on_tables_synced` gets the Version ahead of its manifest. One thread at a
+  // time may call this or install_snapshot.
   void flush_buffer(const WriteBuffer& buffer, std::shared_ptr<const Checkpoint> checkpoint,
                     std::shared_ptr<const Horizons> horizons, std::shared_ptr<const StoreOwnership> ownership,
-                    absl::FunctionRef<void()> before_commit);
+                    absl::FunctionRef<void()> before_commit,
+                    const std::function<void(const Version&)>& on_tables_synced = {});
   // Replaces everything. `get_table` returns a synced table in the directory for each entry of `manifest`.
   void install_snapshot(const Manifest& manifest,
                         absl::FunctionRef<std::shared_ptr<Table>(const TableInfo&)> get_table);

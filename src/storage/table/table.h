@@ -49,6 +49,8 @@ class Table : public std::enable_shared_from_this<Table> {
 
  private:
   StoreContext& context_;
+  // Keeps context_ alive, since a table can outlive its store.
+  const std::shared_ptr<const StopSignal> stop_signal_ = context_.stop_signal.get_reference();
   const Path path_;
   const TableInfo info_;
   std::atomic<bool> is_obsolete_ = false;
