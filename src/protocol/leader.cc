@@ -247,7 +247,10 @@ Impairment Leader::find_impairment() const {
     if (!link.is_handover_eligible()) continue;
     if (lag_monitor_.get_stall_duration() > get_stall_timeout(context_.options) && reaches_both_followers())
       return Impairment::kReplicationStalled;
-    if (HeartbeatDelay::is_much_slower(context_.heartbeat_delay.get_average(), link.get_heartbeat_delay()))
+    const Duration delay = context_.heartbeat_delay.get_average();
+    if (replica_.health.get_impairment() == Impairment::kWorkerLate
+            ? HeartbeatDelay::is_still_slower(delay, link.get_heartbeat_delay())
+            : HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay()))
       return Impairment::kWorkerLate;
   }
   return Impairment::kNone;

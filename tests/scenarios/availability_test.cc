@@ -218,6 +218,23 @@ TEST_F(StarvedNodes, LeaderReturnsLessOftenToANodeThatIsSlowOnlyWhileItLeads) {
   EXPECT_EQ(get_counters().handovers, before.handovers + 9);
 }
 
+TEST_F(StarvedNodes, LeaderMovesAlthoughItsDelayFallsJustBelowTheLimit) {
+  const auto is_late = [&] {
+    const WorkerStatus status = get_node(kVirginia).get_worker_statuses().front();
+    return std::ranges::count(status.replicas, Impairment::kWorkerLate, &ReplicaStatus::impairment) > 0;
+  };
+  for (int count = 0; count < 100 && !is_late(); ++count) {
+    get_node(kVirginia).set_paused(true);
+    run_for(110ms);
+    get_node(kVirginia).set_paused(false);
+    run_for(5ms);
+  }
+  ASSERT_TRUE(is_late());
+  run_for(1500ms);
+  EXPECT_NE(cluster_->find_leader(kVirginia), kVirginia);
+  run_for(8s);
+}
+
 TEST_F(StarvedNodes, NoLeaderMovesIfAllAreEquallySlow) {
   const Counters before = get_counters();
   for (const NodeId node : all_nodes_) starve_node(node);

@@ -104,7 +104,7 @@ FollowerLink* Handover::choose_target() const {
   };
   const auto is_also_delayed = [&](const FollowerLink& link) {
     return impairment == Impairment::kWorkerLate &&
-           !HeartbeatDelay::is_much_slower(delay, link.get_heartbeat_delay());
+           !HeartbeatDelay::is_still_slower(delay, link.get_heartbeat_delay());
   };
   // A node that stops or lacks CPU time gives up all its shards, so they are divided as after its failure.
   const NodeId successor =

@@ -20,6 +20,12 @@ class HeartbeatDelay {
     return delay > min_delay && delay > 8 * other_delay;
   }
 
+  // The same for a leader that is already late. Its lower limits keep a delay near the first ones from ending
+  // the impairment before the handover starts.
+  static bool is_still_slower(Duration delay, Duration other_delay) {
+    return delay > kSlowDelay / 2 && delay > 4 * other_delay;
+  }
+
   // The heartbeats alone would miss pauses with their own period, such as those of a cgroup's CPU quota.
   void record_iteration(Time now) {
     if (now > deadline_) max_delay_ = std::max(max_delay_, now - deadline_);
