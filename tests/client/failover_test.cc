@@ -50,6 +50,26 @@ INSTANTIATE_TEST_SUITE_P(Faults, FailoverModeTest,
                          testing::Values(FakeNode::Mode::kSilent, FakeNode::Mode::kCutOff,
                                          FakeNode::Mode::kBreakingStreams));
 
+TEST(EndpointTest, ResendsGoBeforeNewerRequests) {
+  constexpr auto kRetryAfter = 300ms;
+  FakeNode node({{make_abort(v1::CONFLICT, 0, kRetryAfter.count())}, {make_answer(v1::COMMITTED)}});
+  std::atomic<bool> is_aborted = false;
+  ClientOptions options = make_options({node.get_address()});
+  options.on_abort = [&](AbortReason) { is_aborted = true; };
+  CallbackLog older;
+  CallbackLog newer;
+  Client client(options);
+  client.submit(make_write(), older.make_callbacks());
+  ASSERT_TRUE(wait_until([&] { return is_aborted.load(); }));
+  node.stop_server();
+  client.submit(make_write(), newer.make_callbacks());
+  std::this_thread::sleep_for(2 * kRetryAfter);
+  node.start_server();
+  const Result result = older.wait_for_result();
+  ASSERT_TRUE(newer.wait_for_result().is_committed());
+  EXPECT_EQ(node.get_sends().at(1).request_id(), result.request_id);
+}
+
 TEST(EndpointTest, UnconfirmedRequestCausesNoFailoverWhileProbesConfirm) {
   FakeNode first_node({Answers{}});
   FakeNode second_node;
