@@ -1,6 +1,6 @@
 # Balancing kept moving copies, and leaders stayed uneven
 
-**Found** on 20 servers after the fix of [251](251-uneven-leaders-and-endless-balancing.md): 12 moves in nine minutes. In the model, the nodes of a site with a few busy shards differed by several leaders.
+**Found** on 20 servers after the fix of [251](251-uneven-leaders-and-endless-balancing.md): 12 moves in nine minutes. In the model, the nodes of a site with a few busy shards differed by two leaders.
 
 **Causes.** Balancing started and stopped at the same difference, 8% of a fair share, which is about one follower. The hourly averages drift by that much during their first hour, and with each new controller.
 And the weight of the work could outweigh any count of leaders.
