@@ -15,4 +15,8 @@ alternate in batches.
 
 **Cost.** None was seen. With the seed of the second run above, the others' p99 excess was 320 ms (455 before the fault), and none was rolled back.
 
+**A second cause** showed in one of ten replays after that fix, with a p99 excess of 2,140 ms. A wide read that began just before the lag was noticed kept its healthy origin for all retries, and so held eight shards while it
+waited 2.6 s at the slow one. An origin now returns such a retry to the gateway, which starts it at the lagging shard. That replay then had 231 ms. The test is `LaggingShard.RetryOfAnEarlierWideReadMovesToIt`.
+A gateway of 0.3.0 submits the read at the same origin again.
+
 **Wrong guesses.** That a healthy merchant held a lock for the slow shard's lag, and that the accounts lost their mark of cross-shard reads. A trace showed only short holders, one after the other.

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "model/computed_operation.h"
+#include "protocol/commit/lagging_origin.h"
 
 namespace tideline {
 
@@ -25,27 +26,6 @@ bool can_follow_handover(const Verdict& verdict) {
 uint64_t hash_verdict(const Verdict& verdict) {
   if (verdict.outcome == Outcome::kCommitted) return hash_keyed(verdict.results);
   return hash_keyed(encode(verdict.reject_reason, verdict.failed_operation));
-}
-
-// A transaction with three or more shards takes their locks in parallel, so it would hold those of the others
-// while it waits for the long locks of a lagging shard. Only its origin runs first, and waits without locks.
-// A transaction that only writes there keeps its origin, which can answer provisionally.
-std::optional<ShardId> find_lagging_origin(const CommitContext& context,
-                                           std::span<const Operation> operations) {
-  if (!context.cluster_view.has_lagging_shard()) return std::nullopt;
-  std::optional<ShardId> lagging_shard;
-  uint32_t max_lag_ms = 0;
-  ShardList shards;
-  for (const Operation& operation : operations) {
-    const ShardId shard = context.topology.find_shard(operation.partition);
-    if (shards.size() < 3 && std::ranges::count(shards, shard) == 0) shards.push_back(shard);
-    const bool reads = operation.is_exact() && !operation.is_write();
-    if (const uint32_t lag_ms = context.cluster_view.get_lag_ms(shard); reads && lag_ms > max_lag_ms) {
-      lagging_shard = shard;
-      max_lag_ms = lag_ms;
-    }
-  }
-  return shards.size() < 3 ? std::nullopt : lagging_shard;
 }
 
 }  // namespace
@@ -134,6 +114,10 @@ void Gateway::resubmit_send(Send& send) {
   Submit submit;
   TIDELINE_CHECK(decode(*send.returned_submit, submit));
   submit.send.id = successor.id;
+  // See Origin::has_better_origin.
+  if (Transaction transaction; !send.has_provisional_answer && context_.options.scheduling.nearest_origin &&
+                               decode(submit.transaction, transaction))
+    successor.origin = find_lagging_origin(context_, transaction.operations).value_or(send.origin);
   route_submit(successor, submit);
   erase_send(send);
 }

@@ -53,6 +53,26 @@ TEST_P(WideReadsBesideLag, AreConfirmedAndDelayNoOtherShard) {
   EXPECT_LT(get_max_latency(healthy_credits).count(), Duration(1s + 100ms).count());
 }
 
+TEST_F(LaggingShard, RetryOfAnEarlierWideReadMovesToIt) {
+  // The late decision of this transfer aborts the read's attempts until Tokyo lags.
+  add_link_fault(
+      {.senders = {kSingapore}, .receivers = {kFrankfurt}, .lane = Lane::kTransaction, .delay = 3s});
+  submit_transaction(kFrankfurt, {make_add(frankfurt_wallet_, -1), make_add(singapore_wallet_, 1)});
+  run_for(1s);
+  const SendHandle read = submit_transaction(
+      kVirginia, {make_get(virginia_wallet_), make_get(frankfurt_wallet_), make_get(tokyo_wallet_)});
+  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  const auto credits = run_sends(600, 10ms, [&](int index) {
+    const Key payer = make_key(kOregon, fmt::format("payer-{}", index));
+    submit_transaction(kOregon, {make_add(payer, -1), make_add(tokyo_wallet_, 1)});
+    return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)});
+  });
+  EXPECT_THAT(await_answer(read), StartsWith("committed"));
+  EXPECT_THAT(await_answers(credits), Each("committed"));
+  // The attempts of the first 1.5 s may have begun before the lag was known.
+  EXPECT_LT(get_max_latency({credits.begin() + 150, credits.end()}).count(), Duration(700ms).count());
+}
+
 TEST_F(LaggingShard, BlindWriteThereKeepsItsEarlyProvisionalAnswer) {
   add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
   run_for(2s);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "model/computed_operation.h"
+#include "protocol/commit/lagging_origin.h"
 #include "protocol/commit/token_order.h"
 
 namespace tideline {
@@ -225,7 +226,26 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
          (lacks_space(shard_) || std::ranges::any_of(split.remote_pieces, lacks_space, &RemotePiece::shard));
 }
 
+bool Origin::has_better_origin(const OriginPiece& piece) const {
+  const ClusterView& cluster_view = context_.cluster_view;
+  if (!cluster_view.has_lagging_shard() || piece.split.remote_pieces.size() < 2 ||
+      piece.progress.has_provisional_answer || !context_.options.scheduling.nearest_origin)
+    return false;
+  Submit submit;
+  Transaction transaction;
+  if (!decode(piece.get_fields(), submit) || !decode(submit.transaction, transaction)) return false;
+  const std::optional<ShardId> shard = find_lagging_origin(context_, transaction.operations);
+  // A short lag costs less than another start.
+  return shard.has_value() && cluster_view.get_lag_ms(*shard) / 2 > cluster_view.get_lag_ms(shard_) &&
+         std::chrono::milliseconds(cluster_view.get_lag_ms(*shard)) >
+             2 * cluster_view.get_max_normal_round_trip();
+}
+
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
+  if (piece.progress.attempt_count > 0 && has_better_origin(piece)) {
+    open_attempts_.return_send(piece.get_fields(), piece.progress);
+    return piece.on_aborted({Cause::kLockConflict});
+  }
   if (!try_advance_to_token(context_, executor_, piece.split.token_clock))
     return piece.on_aborted({Cause::kTokenTimeout});
   if (piece.split.reject_reason != RejectReason::kNone && evaluation.has_passed()) {

@@ -42,6 +42,8 @@ class Origin {
   bool has_similar_lag(ShardId shard) const;
   // True if some of the remote participants have a similar lag, and others do not.
   bool has_mixed_participants(const OriginPiece& piece) const;
+  // True if another shard has begun to lag since the gateway chose this one, and should now run first.
+  bool has_better_origin(const OriginPiece& piece) const;
   void execute_piece(OriginPiece& piece, Evaluation& evaluation);
   // Tests the disks of all shards of the transaction, so that no piece is refused after the provisional
   // answer.

@@ -273,8 +273,8 @@ struct Report {
   TIDELINE_FIELDS(send_id, answer, dependencies, required_proofs)
 };
 
-// The origin's leader has stepped down after an attempt of the send, which the next leader cannot repeat. If
-// the send is aborted, the gateway submits it again.
+// The origin's leader has stepped down after an attempt of the send, which the next leader cannot repeat, or
+// another shard should repeat it. If the send is aborted, the gateway submits it again.
 struct ReturnedSubmit {
   static constexpr MessageSchema kSchema{67, Route::kGateway, Lane::kTransaction, Relay::kAllowed, kVersion5};
 
