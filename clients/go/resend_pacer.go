@@ -66,8 +66,8 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 		}
 	}
 	p.holdEnd = now + overloadHoldTime
-	// A caller that bounds its unfinished requests sets no new peak, however long they wait.
-	isGrowing := unfinishedCount > p.peakCount || waitingCount >= p.resendBudget
+	// A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
+	isGrowing := unfinishedCount > p.peakCount || waitingCount >= p.resendBudget/2
 	if !hasBacklog || !isGrowing || p.resendBudget >= minUnlimitedBudget {
 		return
 	}

@@ -55,8 +55,8 @@ class ResendPacer:
         self._hold_end = now + _OVERLOAD_HOLD_TIME
         if not has_backlog or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
             return
-        # A caller that bounds its unfinished requests sets no new peak, however long they wait.
-        if unfinished_count <= self._peak_count and len(self._requests) < self._resend_budget:
+        # A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
+        if unfinished_count <= self._peak_count and len(self._requests) < self._resend_budget / 2:
             return
         self._peak_count = unfinished_count
         if now >= self._next_growth_time:

@@ -32,8 +32,8 @@ class ResendPacer {
     }
     hold_end_ = now + kOverloadHoldTime;
     if (!has_backlog || resend_budget_ >= kMinUnlimitedBudget) return;
-    // A caller that bounds its unfinished requests sets no new peak, however long they wait.
-    if (unfinished_count <= peak_count_ && waiting_count < resend_budget_) return;
+    // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
+    if (unfinished_count <= peak_count_ && waiting_count < resend_budget_ / 2) return;
     peak_count_ = unfinished_count;
     if (now < next_growth_time_) return;
     next_growth_time_ = now + kGrowthInterval;

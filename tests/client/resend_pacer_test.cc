@@ -59,7 +59,7 @@ TEST_F(ResendPacerTest, BacklogThatGrowsForTwoSecondsEndsUntilRefusalsStop) {
   EXPECT_FALSE(pacer_.exceeds_budget(0, 257, now_ += 500ms));
 
   now_ += 3s;
-  waiting_count_ = 100'000;
+  waiting_count_ = 10'000;
   record_refusals(pacer_, 2s, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
 }
@@ -82,14 +82,14 @@ TEST_F(ResendPacerTest, GrowingBacklogWaitsUntilRequestIsTwoSecondsOld) {
   EXPECT_TRUE(pacer_.check_lateness(now_, now_ + 1h, now_));
 }
 
-TEST_F(ResendPacerTest, BacklogAtBudgetCountsAsGrowing) {
-  waiting_count_ = kResendBudget;
+TEST_F(ResendPacerTest, BacklogAtHalfOfBudgetCountsAsGrowing) {
+  waiting_count_ = kResendBudget / 2;
   record_refusals(pacer_, 3s, /*growth=*/0);
   EXPECT_TRUE(pacer_.is_overloaded(now_));
 }
 
 TEST_F(ResendPacerTest, BacklogThatIsConstantOrShrinksWaits) {
-  record_refusals(pacer_, 1s, /*growth=*/100);
+  record_refusals(pacer_, 1s, /*growth=*/70);
   record_refusals(pacer_, 60s, /*growth=*/0);
   record_refusals(pacer_, 60s, /*growth=*/-1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));

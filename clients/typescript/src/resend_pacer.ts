@@ -66,8 +66,8 @@ export class ResendPacer {
       this.#growthCount = this.#hasLongWait ? MAX_GROWTH_COUNT - 2 : 0;
     }
     this.#holdEnd = now + OVERLOAD_HOLD_MS;
-    // A caller that bounds its unfinished requests sets no new peak, however long they wait.
-    const isGrowing = unfinishedCount > this.#peakCount || waitingCount >= this.resendBudget;
+    // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
+    const isGrowing = unfinishedCount > this.#peakCount || waitingCount >= this.resendBudget / 2;
     if (!hasBacklog || !isGrowing || this.resendBudget >= MIN_UNLIMITED_BUDGET) return;
     this.#peakCount = unfinishedCount;
     if (now < this.#nextGrowthTime) return;

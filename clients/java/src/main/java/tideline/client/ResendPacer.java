@@ -66,8 +66,8 @@ final class ResendPacer {
       growthCount = hasLongWait ? MAX_GROWTH_COUNT - 2 : 0;
     }
     holdEnd = now + OVERLOAD_HOLD_MS;
-    // A caller that bounds its unfinished requests sets no new peak, however long they wait.
-    boolean isGrowing = unfinishedCount > peakCount || waitingCount >= resendBudget;
+    // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
+    boolean isGrowing = unfinishedCount > peakCount || waitingCount >= resendBudget / 2;
     if (!hasBacklog || !isGrowing || resendBudget >= MIN_UNLIMITED_BUDGET)
       return;
     peakCount = unfinishedCount;
