@@ -31,6 +31,36 @@ The cost: in a lasting overload, the first `resend_budget` refusals reach their 
 The first version resent the oldest request first, however little time it had left. With `merchant` at two to three times its capacity and a timeout of 4 s, 220,000 to 340,000 requests then executed, timed out
 in flight and ended as unknown. So a request without effect now ends as refused once less than a second, or a quarter of its timeout, remains.
 
+## An overload is no backlog
+
+That cost was [bug 250](../bugs/250-refused-requests-wait-for-seconds.md). A refusal now takes 4 credits, so resends pause only above 20% refusals, and a backlog that keeps growing is ended.
+
+| Option | Verdict |
+|---|---|
+| End every refused request after 1 s | It abandons the backlog of an outage, which takes longer to drain. In an overload, every refusal would still come a second late. Not built. |
+| End a backlog that does not shrink | A caller with a fixed number of requests in flight has such a backlog, and would get refusals that it never had. Not built. |
+| Decide by the cause, `worker_queue` | A saturated disk is a lasting overload too. Not built. |
+| End a backlog whose client sets a new peak of unfinished requests in nine intervals of 250 ms | Built first. A start of 3 s at the capacity abandoned 41,000 transfers, although the p99 excess was under 1 s. |
+| **That, once a request has also waited 2 s** | Chosen. It lasts until nothing has been refused for 500 ms. |
+
+Two more rules came from runs that failed:
+
+- A node refuses nothing for up to a second while its queue shrinks. The client probably took that for the end, collected another 2 s of surplus, and `payments` was normal only 3.5 s after the overload. So for 3 s
+  after an overload, 0.5 s of growth renews it. A longer hold was rejected by reasoning: occasional refusals after the overload would prolong it for ever.
+- At 3,000,000/s the generators reached their own bound of 200,000 requests within 2 s. The backlog then set no new peak and stayed below the budget: 160,000 requests ended unknown, and the run never recovered.
+  Any application may have such a bound, so half of the budget now counts as growth. The generators' bound became the library's default of 250,000.
+
+Single runs of `--fault overload` on six cores of a busy machine, with `--workers 1 --shards 15`:
+
+| Workload and base rate | Version | Confirmed per second in the overload | Refusals answered in, p50; p99 in ms | Excess of the admitted, p50; p99 | Normal after |
+|---|---|---|---|---|---|
+| `transfers`, 200,000/s | `356132f5` | 155,000 | 29; 7,012 | 533; 18,088 | Never; the base rate was near the capacity too |
+| `transfers`, 160,000/s | The first rule | 171,000 | 112; 2,228 | 199; 2,228 | 0.75 s |
+| `payments`, 190,000/s | The chosen rule alone | 273,000 | 74; 2,556 | 180; 2,916 | 3.5 s |
+| `merchant`, 130,000/s | The same | 200,000 | 100; 2,523 | 152; 1,901 | 1 s, with one later peak of 77 ms |
+
+`node-crash` at 250,000/s on 32 quiet cores abandoned nothing under the chosen rule (one run, 2 million accounts).
+
 ## A silent node
 
 A machine that loses power closes no connection, so its clients waited a whole `failover_timeout`. Halving the default would start probes after 167 ms, which a healthy cross-region payment takes.

@@ -88,3 +88,28 @@ Debian builds gRPC with its assertions, so each completion searches all pending 
 
 What remains is a front end on a plain HTTP/2 library, with one `epoll` set per thread, and a generator of the same kind. The front end would have to take over TLS, the callers' identities, the memory quota and all other services
 on the port from gRPC. It was not built. **The target remains missed.**
+
+## More threads, and two distortions
+
+Two faults had distorted the runs above, and both are fixed. The generator's idle second client was gRPC's poller, so every packet woke a second thread ([the CPU of clients](client-cpu.md)). And the front end
+and the library slept until their next tick even after a poll that had ended at its time limit. **The target is still missed.** These are single runs on 32 quiet cores, with 50,000/s over 2,000 connections at one site only, from four
+generators. The node has five cores.
+
+| Version | Front-end threads | Their cores | Provisional p50; p99 of the worst of three seconds, ms |
+|---|---|---|---|
+| Before both fixes | 4 | 3.4 | 53; 143 |
+| After | 2 | 2.0 | 104; 188 |
+| After | 4 | 3.4 | 44; 110 |
+| After, with up to 512 empty polls instead of 64 (not kept) | 4 | 3.4 | 42; 113 |
+| After | 8 | 4.0 | 590; 1,786 |
+
+With all five sites and three threads, all 250,000/s were confirmed, at a provisional p99 of 2.8 s. The generators took 35 us a request, which exceeds their seven cores.
+
+So threads do not help: four spend 68 us on a request, where one spends about 50. In a profile of one thread, the kernel had 39%, gRPC 43% and our code 13%. A wrong guess was that runs of packets that
+complete nothing, such as window updates, end the polling early; the larger limit changed nothing.
+
+| Not built | Why |
+|---|---|
+| `TCP_CORK` around a window update and an answer | It saves one of three sends, an estimated 12%, and gRPC does not name a call's socket. |
+| A framing of our own between the C++ library and the node | It would meet the benchmark, but help no other client, and pass no proxy. |
+| A front end on a plain HTTP/2 library | Still the only remedy. It replaces the code that authenticates callers, so it needs a release with time for independent tests. |
