@@ -23,7 +23,7 @@ type Options struct {
 	// A node that does not respond at all gets half of it.
 	FailoverTimeout time.Duration
 	// ResendBudget is how many requests that an overloaded cluster refused may wait for spare capacity. The default
-	// is 30,000. Once a growing backlog is 2 s old, none waits until the refusals stop. A bulk loader, which always
+	// is 30,000. Once a backlog has grown 3 to 12 s, none waits until the refusals stop. A bulk loader, which always
 	// prefers to wait, sets math.MaxInt.
 	ResendBudget int
 	// DisableDiscovery keeps the client from failing over to nodes that only the cluster has named.

@@ -8,12 +8,14 @@ const (
 	maxResendCredit       = 1024
 	// Resends pause while more than a fifth of the sends are refused.
 	refusalCost = 4
-	// An overload begins once the backlog has grown in more than maxGrowthCount intervals, which is 2 s, and a
-	// request has waited for longWait. It ends after overloadHoldTime without a refusal.
-	growthInterval   = 250 * time.Millisecond
-	maxGrowthCount   = 8
-	longWait         = 2 * time.Second
-	overloadHoldTime = 500 * time.Millisecond
+	// An interval in which the backlog grows counts 1, or largeGrowthWeight if the backlog is large. An overload
+	// begins once the count exceeds maxGrowthCount, which takes 3 to 12 s, and a request has waited for longWait. It
+	// ends after overloadHoldTime without a refusal.
+	growthInterval    = 250 * time.Millisecond
+	largeGrowthWeight = 4
+	maxGrowthCount    = 48
+	longWait          = 2 * time.Second
+	overloadHoldTime  = 500 * time.Millisecond
 	// A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
 	renewalTime = 3 * time.Second
 	// With such a budget, the caller prefers to wait in an overload too.
@@ -24,8 +26,9 @@ const (
 // A backlog that keeps growing is the surplus of an overload, and ends.
 type resendPacer struct {
 	resendBudget, credit int
-	// Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+	// Since the backlog began: the most unfinished requests, the count of growth, and the confirmations.
 	peakCount, growthCount  int
+	confirmationCount       int
 	hasLongWait             bool
 	nextGrowthTime, holdEnd time.Duration
 	renewalEnd              time.Duration
@@ -47,6 +50,7 @@ func (p *resendPacer) exceedsBudget(waitingCount, unfinishedCount int, now time.
 }
 
 func (p *resendPacer) recordConfirmation() {
+	p.confirmationCount++
 	if p.credit < maxResendCredit {
 		p.credit++
 	}
@@ -60,9 +64,9 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 	if p.isOverloaded(now) {
 		p.renewalEnd = now + renewalTime
 	} else if !hasBacklog || now >= p.holdEnd {
-		p.peakCount, p.growthCount, p.hasLongWait = 0, 0, now < p.renewalEnd
+		p.peakCount, p.confirmationCount, p.growthCount, p.hasLongWait = 0, 0, 0, now < p.renewalEnd
 		if p.hasLongWait {
-			p.growthCount = maxGrowthCount - 2
+			p.growthCount = maxGrowthCount - 2*largeGrowthWeight
 		}
 	}
 	p.holdEnd = now + overloadHoldTime
@@ -74,7 +78,12 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 	p.peakCount = unfinishedCount
 	if now >= p.nextGrowthTime {
 		p.nextGrowthTime = now + growthInterval
-		p.growthCount++
+		// The backlog of one slow shard or node is small beside the confirmations, and waits longer.
+		if 2*waitingCount >= p.confirmationCount || 2*waitingCount >= p.resendBudget {
+			p.growthCount += largeGrowthWeight
+		} else {
+			p.growthCount++
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ struct ClientOptions {
   size_t max_pending_bytes = size_t{256} << 20;
   // How many requests that an overloaded cluster refused may wait for spare capacity. Beyond this budget a
   // refused request ends at once, with Result::retry_after set, unless the client has at most 256 unfinished
-  // requests. Once a growing backlog is 2 s old, the budget is 0 until the refusals stop. A bulk loader,
+  // requests. Once a backlog has grown 3 to 12 s, the budget is 0 until the refusals stop. A bulk loader,
   // which always prefers to wait, sets 1,000,000 or more, such as SIZE_MAX.
   size_t resend_budget = 150'000;
   // Called for each aborted send, also if a resend then commits. The rules of Callbacks apply.

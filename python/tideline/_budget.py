@@ -12,10 +12,12 @@ _MAX_EXEMPT_REQUEST_COUNT = 256
 _MAX_CREDIT = 1024
 # Resends pause while more than a fifth of the sends are refused.
 _REFUSAL_COST = 4
-# An overload begins once the backlog has grown in more than _MAX_GROWTH_COUNT intervals, which is 2 s, and a
-# request has waited for _LONG_WAIT. It ends after _OVERLOAD_HOLD_TIME without a refusal.
+# An interval in which the backlog grows counts 1, or _LARGE_GROWTH_WEIGHT if the backlog is large. An
+# overload begins once the count exceeds _MAX_GROWTH_COUNT, which takes 3 to 12 s, and a request has waited
+# for _LONG_WAIT. It ends after _OVERLOAD_HOLD_TIME without a refusal.
 _GROWTH_INTERVAL = 0.25
-_MAX_GROWTH_COUNT = 8
+_LARGE_GROWTH_WEIGHT = 4
+_MAX_GROWTH_COUNT = 48
 _LONG_WAIT = 2.0
 _OVERLOAD_HOLD_TIME = 0.5
 # A pause of the refusals may not have been its end, so for this long after an overload, growth
@@ -31,8 +33,8 @@ class ResendPacer:
     def __init__(self, resend_budget: int) -> None:
         self._resend_budget = resend_budget
         self._credit = _MAX_CREDIT
-        # Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
-        self._peak_count = self._growth_count = 0
+        # Since the backlog began: the most unfinished requests, the confirmations, and the count of growth.
+        self._peak_count = self._confirmation_count = self._growth_count = 0
         self._has_long_wait = False
         self._next_growth_time = self._hold_end = self._renewal_end = 0.0
         self._requests: set[Request] = set()
@@ -40,6 +42,7 @@ class ResendPacer:
         self._due_requests: OrderedDict[Request, None] = OrderedDict()
 
     def record_confirmation(self) -> None:
+        self._confirmation_count += 1
         if self._credit < _MAX_CREDIT:
             self._credit += 1
 
@@ -49,9 +52,9 @@ class ResendPacer:
         if self._is_overloaded(now):
             self._renewal_end = now + _RENEWAL_TIME
         elif not has_backlog or now >= self._hold_end:
-            self._peak_count = 0
+            self._peak_count = self._confirmation_count = 0
             self._has_long_wait = now < self._renewal_end
-            self._growth_count = _MAX_GROWTH_COUNT - 2 if self._has_long_wait else 0
+            self._growth_count = _MAX_GROWTH_COUNT - 2 * _LARGE_GROWTH_WEIGHT if self._has_long_wait else 0
         self._hold_end = now + _OVERLOAD_HOLD_TIME
         if not has_backlog or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
             return
@@ -61,7 +64,9 @@ class ResendPacer:
         self._peak_count = unfinished_count
         if now >= self._next_growth_time:
             self._next_growth_time = now + _GROWTH_INTERVAL
-            self._growth_count += 1
+            # The backlog of one slow shard or node is small beside the confirmations, and waits longer.
+            is_large = 2 * len(self._requests) >= min(self._confirmation_count, self._resend_budget)
+            self._growth_count += _LARGE_GROWTH_WEIGHT if is_large else 1
 
     def exceeds_budget(self, unfinished_count: int, now: float) -> bool:
         is_used_up = len(self._requests) >= self._resend_budget or self._is_overloaded(now)

@@ -50,7 +50,7 @@ class ClientOptions:
     max_pending_bytes: int = 48 << 20
     # How many requests that an overloaded cluster refused may wait for spare capacity. Beyond this budget a
     # refused request ends at once, with retry_after set, unless the client has at most 256 unfinished
-    # requests. Once a growing backlog is 2 s old, the budget is 0 until the refusals stop. A bulk loader,
+    # requests. Once a backlog has grown 3 to 12 s, the budget is 0 until the refusals stop. A bulk loader,
     # which always prefers to wait, sets sys.maxsize.
     resend_budget: int = 30_000
     # The cluster_id of the cluster file. Nothing is sent to a node with another one. None means that of the

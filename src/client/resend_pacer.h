@@ -17,7 +17,10 @@ class ResendPacer {
 
   explicit ResendPacer(size_t resend_budget) : resend_budget_(resend_budget) {}
 
-  void record_confirmation() { credit_ = std::min(credit_ + 1, kMaxCredit); }
+  void record_confirmation() {
+    credit_ = std::min(credit_ + 1, kMaxCredit);
+    ++confirmation_count_;
+  }
 
   // `waiting_count` of the client's `unfinished_count` requests wait for a resend.
   void record_refusal(size_t waiting_count, size_t unfinished_count, Clock::time_point now) {
@@ -26,9 +29,9 @@ class ResendPacer {
     if (is_overloaded(now)) {
       renewal_end_ = now + kRenewalTime;
     } else if (!has_backlog || now >= hold_end_) {
-      peak_count_ = 0;
+      peak_count_ = confirmation_count_ = 0;
       has_long_wait_ = now < renewal_end_;
-      growth_count_ = has_long_wait_ ? kMaxGrowthCount - 2 : 0;
+      growth_count_ = has_long_wait_ ? kMaxGrowthCount - 2 * kLargeGrowthWeight : 0;
     }
     hold_end_ = now + kOverloadHoldTime;
     if (!has_backlog || resend_budget_ >= kMinUnlimitedBudget) return;
@@ -37,7 +40,9 @@ class ResendPacer {
     peak_count_ = unfinished_count;
     if (now < next_growth_time_) return;
     next_growth_time_ = now + kGrowthInterval;
-    ++growth_count_;
+    // The backlog of one slow shard or node is small beside the confirmations, and waits longer.
+    growth_count_ +=
+        2 * waiting_count >= std::min(confirmation_count_, resend_budget_) ? kLargeGrowthWeight : 1;
   }
 
   // These return whether a refused request without effect must end: the first for one that waits already, and
@@ -68,10 +73,12 @@ class ResendPacer {
   static constexpr int kMaxCredit = 1024;
   // Resends pause while more than a fifth of the sends are refused.
   static constexpr int kRefusalCost = 4;
-  // An overload begins once the backlog has grown in more than kMaxGrowthCount intervals, which is 2 s, and a
-  // request has waited for kLongWait. It ends after kOverloadHoldTime without a refusal.
+  // An interval in which the backlog grows counts 1, or kLargeGrowthWeight if the backlog is large. An
+  // overload begins once the count exceeds kMaxGrowthCount, which takes 3 to 12 s, and a request has waited
+  // for kLongWait. It ends after kOverloadHoldTime without a refusal.
   static constexpr Clock::duration kGrowthInterval = std::chrono::milliseconds(250);
-  static constexpr size_t kMaxGrowthCount = 8;
+  static constexpr size_t kLargeGrowthWeight = 4;
+  static constexpr size_t kMaxGrowthCount = 48;
   static constexpr Clock::duration kLongWait = std::chrono::seconds(2);
   static constexpr Clock::duration kOverloadHoldTime = std::chrono::milliseconds(500);
   // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s
@@ -82,8 +89,9 @@ class ResendPacer {
 
   const size_t resend_budget_;
   int credit_ = kMaxCredit;
-  // Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+  // Since the backlog began: the most unfinished requests, the confirmations, and the count of growth.
   size_t peak_count_ = 0;
+  size_t confirmation_count_ = 0;
   size_t growth_count_ = 0;
   bool has_long_wait_ = false;
   Clock::time_point next_growth_time_;

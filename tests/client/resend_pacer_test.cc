@@ -46,8 +46,8 @@ TEST_F(ResendPacerTest, ResendsKeepUpWithFourPercentRefusals) {
   EXPECT_GT(resend_count, 10 * 4000);
 }
 
-TEST_F(ResendPacerTest, BacklogThatGrowsForTwoSecondsEndsUntilRefusalsStop) {
-  record_refusals(pacer_, 2s, /*growth=*/1);
+TEST_F(ResendPacerTest, BacklogThatGrowsForThreeSecondsEndsUntilRefusalsStop) {
+  record_refusals(pacer_, 3s, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
   record_refusals(pacer_, 1ms, /*growth=*/1);
   EXPECT_TRUE(pacer_.is_overloaded(now_));
@@ -60,17 +60,31 @@ TEST_F(ResendPacerTest, BacklogThatGrowsForTwoSecondsEndsUntilRefusalsStop) {
 
   now_ += 3s;
   waiting_count_ = 10'000;
-  record_refusals(pacer_, 2s, /*growth=*/1);
+  record_refusals(pacer_, 3s, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
 }
 
 TEST_F(ResendPacerTest, OverloadThatPausesIsRenewedAfterHalfSecond) {
-  record_refusals(pacer_, 3s, /*growth=*/1);
+  record_refusals(pacer_, 4s, /*growth=*/1);
   now_ += 1s;
   wait_duration_ = {};
   record_refusals(pacer_, 500ms, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
   record_refusals(pacer_, 1ms, /*growth=*/1);
+  EXPECT_TRUE(pacer_.is_overloaded(now_));
+}
+
+TEST_F(ResendPacerTest, BacklogOfOneSlowShardGrowsForTenSecondsBeforeItEnds) {
+  // A tenth of the requests joins the backlog.
+  const auto run_slow_shard = [&](std::chrono::milliseconds duration) {
+    for (int count = 0; count < duration.count(); ++count) {
+      for (int index = 0; index < 45; ++index) pacer_.record_confirmation();
+      record_refusals(pacer_, 1ms, /*growth=*/5);
+    }
+  };
+  run_slow_shard(10s);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+  run_slow_shard(2s);
   EXPECT_TRUE(pacer_.is_overloaded(now_));
 }
 
@@ -84,7 +98,7 @@ TEST_F(ResendPacerTest, GrowingBacklogWaitsUntilRequestIsTwoSecondsOld) {
 
 TEST_F(ResendPacerTest, BacklogAtHalfOfBudgetCountsAsGrowing) {
   waiting_count_ = kResendBudget / 2;
-  record_refusals(pacer_, 3s, /*growth=*/0);
+  record_refusals(pacer_, 4s, /*growth=*/0);
   EXPECT_TRUE(pacer_.is_overloaded(now_));
 }
 

@@ -30,7 +30,7 @@ export interface ClientOptions {
   failoverTimeoutMs?: number;
   /**
    * How many requests that an overloaded cluster refused may wait for spare capacity. The default is 30,000. Once a
-   * growing backlog is 2 s old, none waits until the refusals stop. A bulk loader, which always prefers to wait, sets
+   * backlog has grown 3 to 12 s, none waits until the refusals stop. A bulk loader, which always prefers to wait, sets
    * Infinity.
    */
   resendBudget?: number;

@@ -6,11 +6,13 @@ const MAX_CREDIT = 1024;
 /** Resends pause while more than a fifth of the sends are refused. */
 const REFUSAL_COST = 4;
 /**
- * An overload begins once the backlog has grown in more than MAX_GROWTH_COUNT intervals, which is 2 s, and a request
- * has waited for LONG_WAIT_MS. It ends after OVERLOAD_HOLD_MS without a refusal.
+ * An interval in which the backlog grows counts 1, or LARGE_GROWTH_WEIGHT if the backlog is large. An overload begins
+ * once the count exceeds MAX_GROWTH_COUNT, which takes 3 to 12 s, and a request has waited for LONG_WAIT_MS. It ends
+ * after OVERLOAD_HOLD_MS without a refusal.
  */
 const GROWTH_INTERVAL_MS = 250;
-const MAX_GROWTH_COUNT = 8;
+const LARGE_GROWTH_WEIGHT = 4;
+const MAX_GROWTH_COUNT = 48;
 const LONG_WAIT_MS = 2000;
 const OVERLOAD_HOLD_MS = 500;
 /**
@@ -26,8 +28,9 @@ const MIN_UNLIMITED_BUDGET = 1_000_000;
  */
 export class ResendPacer {
   #credit = MAX_CREDIT;
-  /** Since the backlog began: the most unfinished requests, and the intervals in which that number rose. */
+  /** Since the backlog began: the most unfinished requests, the confirmations, and the count of growth. */
   #peakCount = 0;
+  #confirmationCount = 0;
   #growthCount = 0;
   #hasLongWait = false;
   #nextGrowthTime = -Infinity;
@@ -52,6 +55,7 @@ export class ResendPacer {
   }
 
   recordConfirmation(): void {
+    this.#confirmationCount++;
     this.#credit = Math.min(this.#credit + 1, MAX_CREDIT);
   }
 
@@ -62,8 +66,9 @@ export class ResendPacer {
       this.#renewalEnd = now + RENEWAL_MS;
     } else if (!hasBacklog || now >= this.#holdEnd) {
       this.#peakCount = 0;
+      this.#confirmationCount = 0;
       this.#hasLongWait = now < this.#renewalEnd;
-      this.#growthCount = this.#hasLongWait ? MAX_GROWTH_COUNT - 2 : 0;
+      this.#growthCount = this.#hasLongWait ? MAX_GROWTH_COUNT - 2 * LARGE_GROWTH_WEIGHT : 0;
     }
     this.#holdEnd = now + OVERLOAD_HOLD_MS;
     // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
@@ -72,7 +77,9 @@ export class ResendPacer {
     this.#peakCount = unfinishedCount;
     if (now < this.#nextGrowthTime) return;
     this.#nextGrowthTime = now + GROWTH_INTERVAL_MS;
-    this.#growthCount++;
+    // The backlog of one slow shard or node is small beside the confirmations, and waits longer.
+    const isLarge = 2 * waitingCount >= Math.min(this.#confirmationCount, this.resendBudget);
+    this.#growthCount += isLarge ? LARGE_GROWTH_WEIGHT : 1;
   }
 
   permitResend(inFlightCount: number): boolean {

@@ -72,7 +72,7 @@ public final class ClientOptions {
 
   /**
    * Sets how many requests that an overloaded cluster refused may wait for spare capacity. The default is
-   * 30,000. Once a growing backlog is 2 s old, none waits until the refusals stop. A bulk loader, which always
+   * 30,000. Once a backlog has grown 3 to 12 s, none waits until the refusals stop. A bulk loader, which always
    * prefers to wait, sets Integer.MAX_VALUE.
    */
   public ClientOptions setResendBudget(int count) {

@@ -11,10 +11,12 @@ final class ResendPacer {
   private static final int MAX_CREDIT = 1024;
   /** Resends pause while more than a fifth of the sends are refused. */
   private static final int REFUSAL_COST = 4;
-  // An overload begins once the backlog has grown in more than MAX_GROWTH_COUNT intervals, which is 2 s, and a request
-  // has waited for LONG_WAIT_MS. It ends after OVERLOAD_HOLD_MS without a refusal.
+  // An interval in which the backlog grows counts 1, or LARGE_GROWTH_WEIGHT if the backlog is large. An overload begins
+  // once the count exceeds MAX_GROWTH_COUNT, which takes 3 to 12 s, and a request has waited for LONG_WAIT_MS. It ends
+  // after OVERLOAD_HOLD_MS without a refusal.
   private static final double GROWTH_INTERVAL_MS = 250;
-  private static final int MAX_GROWTH_COUNT = 8;
+  private static final int LARGE_GROWTH_WEIGHT = 4;
+  private static final int MAX_GROWTH_COUNT = 48;
   private static final double LONG_WAIT_MS = 2000;
   private static final double OVERLOAD_HOLD_MS = 500;
   // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
@@ -24,8 +26,9 @@ final class ResendPacer {
 
   private final int resendBudget;
   private int credit = MAX_CREDIT;
-  // Since the backlog began: the most unfinished requests, and the intervals in which that number rose.
+  // Since the backlog began: the most unfinished requests, the confirmations, and the count of growth.
   private int peakCount;
+  private long confirmationCount;
   private int growthCount;
   private boolean hasLongWait;
   private double nextGrowthTime = Double.NEGATIVE_INFINITY;
@@ -52,6 +55,7 @@ final class ResendPacer {
   }
 
   void recordConfirmation() {
+    confirmationCount++;
     credit = Math.min(credit + 1, MAX_CREDIT);
   }
 
@@ -62,8 +66,9 @@ final class ResendPacer {
       renewalEnd = now + RENEWAL_MS;
     } else if (!hasBacklog || now >= holdEnd) {
       peakCount = 0;
+      confirmationCount = 0;
       hasLongWait = now < renewalEnd;
-      growthCount = hasLongWait ? MAX_GROWTH_COUNT - 2 : 0;
+      growthCount = hasLongWait ? MAX_GROWTH_COUNT - 2 * LARGE_GROWTH_WEIGHT : 0;
     }
     holdEnd = now + OVERLOAD_HOLD_MS;
     // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
@@ -74,7 +79,8 @@ final class ResendPacer {
     if (now < nextGrowthTime)
       return;
     nextGrowthTime = now + GROWTH_INTERVAL_MS;
-    growthCount++;
+    // The backlog of one slow shard or node is small beside the confirmations, and waits longer.
+    growthCount += 2L * waitingCount >= Math.min(confirmationCount, resendBudget) ? LARGE_GROWTH_WEIGHT : 1;
   }
 
   boolean permitResend(int inFlightCount) {
