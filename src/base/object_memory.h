@@ -41,8 +41,6 @@ class ChunkArena {
     return object;
   }
   void deallocate(void* object) { release_chunk(find_chunk(object)); }
-  // Starts to load what deallocate will access. `object` need not be in an arena.
-  static void prefetch_chunk(void* object) { prefetch_memory(find_chunk(object)); }
 
  private:
   static constexpr size_t kAlignment = 16;
@@ -156,9 +154,9 @@ class ArenaAllocated {
   }
 };
 
-// A base class for T, which has no subclasses and whose objects mostly last less than an iteration. The
+// A base class for T, which has no subclasses and whose objects are created about as often as deleted. The
 // memory that was freed last is used first, because it is still cached.
-template <typename T>
+template <typename T, size_t kMaxFreeCount = 1024>
 class Recycled {
  public:
   static void* operator new(size_t size) {
@@ -178,8 +176,6 @@ class Recycled {
   }
 
  private:
-  static constexpr size_t kMaxFreeCount = 1024;
-
   struct FreeList {
     ~FreeList() {
       for (void* block : blocks) ::operator delete(block);

@@ -12,7 +12,7 @@ constexpr size_t kMaxPrefetchBytes = 8192;
 // An encoded state grows in parts of about this size, which are still cached when they are copied.
 constexpr size_t kStatePartBytes = size_t{60} << 10;
 // The records whose slots are prefetched together.
-constexpr size_t kRecordBatchSize = 256;
+constexpr size_t kRecordBatchSize = 96;
 // The open records that are being loaded while an earlier one is read. A burst of more would stall.
 constexpr size_t kPrefetchDistance = 6;
 
@@ -210,10 +210,14 @@ bool LogState::apply_records(const Epoch& epoch, const UnpackedEpoch* unpacked, 
     *batch_end = {begin, cursor, field, field_end, read_ids_end};
     read_ids_end += kReadingKinds >> kind & 1;
   }
+  const size_t batch_bytes = cursor == padded_end ? 0 : cursor - records.data();
   records = {cursor, records.end()};
   std::fill_n(read_ids_end, kPrefetchDistance, 0);
   for (size_t index = 0; index < kPrefetchDistance; ++index) open_records_.prefetch_record(read_ids[index]);
   for (const ScannedRecord* record = batch.data(); record != batch_end; ++record) {
+    // The next batch of a leader's own epoch is not cached.
+    prefetch_memory(record->begin + batch_bytes);
+    prefetch_memory(record->begin + batch_bytes + kCacheLineBytes);
     if (!apply_record(*record, context)) return false;
   }
   return true;

@@ -6,6 +6,7 @@ namespace {
 // The chunks and the slots take at most this many times the bytes of their open records, plus kSlackBytes.
 constexpr size_t kMaxMemoryFactor = 6;
 constexpr size_t kSlackBytes = 4 * OpenRecordTable::kChunkBytes;
+constexpr size_t kChunkPrefetchDistance = 4;
 
 OpenRecordTable::RecordView get_separate_view(const OpenRecordTable::SeparateRecord& record) {
   return {record.record.get_view(), record.prepare.get_view(), record.preceding_clock, &record};
@@ -19,10 +20,10 @@ size_t get_byte_count(const OpenRecordTable::SeparateRecord& record) {
 
 void OpenRecordTable::add_chunk(RecordId first_id) {
   if (slots_.empty()) first_id_ = first_id;
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
-  chunks_.push_back({std::make_unique_for_overwrite<char[]>(kChunkBytes), first_id});
-  free_.begin = chunks_.back().memory.get();
-  free_.end = free_.begin + kChunkBytes - kRecordPaddingBytes;
+  chunks_.push_back({new ChunkMemory, first_id});
+  auto& bytes = chunks_.back().memory->bytes;
+  free_.begin = bytes.begin();
+  free_.end = bytes.end() - kRecordPaddingBytes;
 }
 
 void OpenRecordTable::release_chunks() {
@@ -41,7 +42,8 @@ void OpenRecordTable::release_chunks() {
     slots_.pop_front(count);
     first_id_ += count;
     prefetch_memory(slots_.get_address(kPrefetchBytes / sizeof(Slot)));
-    while (chunks_.size() > 1 && chunks_[1].first_id <= first_id_) chunks_.pop_front();
+    for (; chunks_.size() > 1 && chunks_[1].first_id <= first_id_; chunks_.pop_front())
+      prefetch_memory(chunks_[std::min(kChunkPrefetchDistance, chunks_.size() - 1)].memory.get());
   }
   if (!slots_.empty() || chunks_.empty()) return;
   chunks_.pop_front(chunks_.size());

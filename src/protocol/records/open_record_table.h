@@ -5,7 +5,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <memory>
+#include <array>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
 #include "base/ring_queue.h"
 #include "protocol/records/record_bytes.h"
@@ -74,8 +76,10 @@ class OpenRecordTable {
     const Slot* const slot = find_slot(id);
     if (slot == nullptr) return;
     const size_t size = slot->record_size + slot->prepare_size;
-    for (const size_t offset : {size_t{0}, size / 3, size - size / 3, size})
-      prefetch_memory(slot->bytes + offset);
+    prefetch_memory(slot->bytes);
+    prefetch_memory(slot->bytes + std::min(size, kCacheLineBytes));
+    prefetch_memory(slot->bytes + std::min(size, 2 * kCacheLineBytes));
+    prefetch_memory(slot->bytes + std::min(size, 3 * kCacheLineBytes));
   }
 
   size_t get_record_count() const { return chunked_count_ + separate_records_.size(); }
@@ -86,6 +90,7 @@ class OpenRecordTable {
 
  private:
   static constexpr size_t kMaxChunkedBytes = kChunkBytes / 4;
+  static constexpr size_t kMaxFreeChunkCount = 128;
   static constexpr size_t kPrefetchBytes = 512;
 
   struct Slot {
@@ -96,9 +101,12 @@ class OpenRecordTable {
     // If so, the clock is the word before `bytes`.
     bool has_preceding_clock = false;
   };
+  // The copies of a table share it. The workers' heap for blocks of this size has a lock.
+  struct ChunkMemory : boost::intrusive_ref_counter<ChunkMemory>, Recycled<ChunkMemory, kMaxFreeChunkCount> {
+    std::array<char, kChunkBytes - sizeof(uint32_t)> bytes;
+  };
   struct Chunk {
-    // The copies of a table share it.
-    std::shared_ptr<char[]> memory;  // NOLINT(modernize-avoid-c-arrays)
+    boost::intrusive_ptr<ChunkMemory> memory;
     // That of its first record.
     RecordId first_id = 0;
   };
@@ -151,13 +159,13 @@ class OpenRecordTable {
     if (!prepare.empty()) copy_to_chunk(bytes + record.size(), prepare);
   }
   static void copy_to_chunk(char* target, std::string_view bytes) {
+    constexpr size_t kBlockBytes = 16;
     size_t offset = 0;
     do {
       // A prepare may end just before `target`.
-      std::array<char, kRecordPaddingBytes> block;
-      std::memcpy(block.data(), bytes.data() + offset, block.size());
-      std::memcpy(target + offset, block.data(), block.size());
-      offset += block.size();
+      std::memmove(target + offset, bytes.data() + offset, kBlockBytes);
+      std::memmove(target + offset + kBlockBytes, bytes.data() + offset + kBlockBytes, kBlockBytes);
+      offset += 2 * kBlockBytes;
     } while (offset < bytes.size());
   }
   void add_chunk(RecordId first_id);
