@@ -72,7 +72,8 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 	p.holdEnd = now + overloadHoldTime
 	// A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
 	isGrowing := unfinishedCount > p.peakCount || waitingCount >= p.resendBudget/2
-	if !hasBacklog || !isGrowing || p.resendBudget >= minUnlimitedBudget {
+	// Without any confirmation, it is an outage, whose backlog waits.
+	if !hasBacklog || !isGrowing || p.confirmationCount == 0 || p.resendBudget >= minUnlimitedBudget {
 		return
 	}
 	p.peakCount = unfinishedCount

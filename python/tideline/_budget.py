@@ -56,7 +56,8 @@ class ResendPacer:
             self._has_long_wait = now < self._renewal_end
             self._growth_count = _MAX_GROWTH_COUNT - 2 * _LARGE_GROWTH_WEIGHT if self._has_long_wait else 0
         self._hold_end = now + _OVERLOAD_HOLD_TIME
-        if not has_backlog or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
+        # Without any confirmation, it is an outage, whose backlog waits.
+        if not has_backlog or self._confirmation_count == 0 or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
             return
         # A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
         if unfinished_count <= self._peak_count and len(self._requests) < self._resend_budget / 2:

@@ -34,7 +34,8 @@ class ResendPacer {
       growth_count_ = has_long_wait_ ? kMaxGrowthCount - 2 * kLargeGrowthWeight : 0;
     }
     hold_end_ = now + kOverloadHoldTime;
-    if (!has_backlog || resend_budget_ >= kMinUnlimitedBudget) return;
+    // Without any confirmation, it is an outage, whose backlog waits.
+    if (!has_backlog || confirmation_count_ == 0 || resend_budget_ >= kMinUnlimitedBudget) return;
     // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
     if (unfinished_count <= peak_count_ && waiting_count < resend_budget_ / 2) return;
     peak_count_ = unfinished_count;

@@ -15,6 +15,7 @@ class ResendPacerTest : public testing::Test {
   void record_refusals(ResendPacer& pacer, std::chrono::milliseconds duration, int growth) {
     for (int count = 0; count < duration.count(); ++count) {
       waiting_count_ += growth;
+      if (has_confirmations_) pacer.record_confirmation();
       pacer.record_refusal(waiting_count_, waiting_count_ + 1000, now_ += 1ms);
       pacer.check_lateness(now_ - wait_duration_, now_ + 1h, now_);
     }
@@ -23,11 +24,13 @@ class ResendPacerTest : public testing::Test {
   ResendPacer pacer_{kResendBudget};
   Clock::time_point now_ = Clock::time_point() + 1h;
   size_t waiting_count_ = 300;
+  bool has_confirmations_ = true;
   // That of the oldest request.
   Clock::duration wait_duration_ = 2s;
 };
 
 TEST_F(ResendPacerTest, ResendsOncePerConfirmationAfterRefusalsEnd) {
+  has_confirmations_ = false;
   record_refusals(pacer_, 100s, /*growth=*/0);
   EXPECT_TRUE(pacer_.permit_resend(255));
   for (int count = 0; count < 1024; ++count) pacer_.record_confirmation();
@@ -38,6 +41,7 @@ TEST_F(ResendPacerTest, ResendsOncePerConfirmationAfterRefusalsEnd) {
 }
 
 TEST_F(ResendPacerTest, ResendsKeepUpWithFourPercentRefusals) {
+  has_confirmations_ = false;
   int resend_count = 0;
   for (int index = 0; index < 100'000; ++index) {
     index % 25 == 0 ? record_refusals(pacer_, 1ms, /*growth=*/0) : pacer_.record_confirmation();
@@ -47,7 +51,7 @@ TEST_F(ResendPacerTest, ResendsKeepUpWithFourPercentRefusals) {
 }
 
 TEST_F(ResendPacerTest, BacklogThatGrowsForThreeSecondsEndsUntilRefusalsStop) {
-  record_refusals(pacer_, 3s, /*growth=*/1);
+  record_refusals(pacer_, 3001ms, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
   record_refusals(pacer_, 1ms, /*growth=*/1);
   EXPECT_TRUE(pacer_.is_overloaded(now_));
@@ -68,7 +72,7 @@ TEST_F(ResendPacerTest, OverloadThatPausesIsRenewedAfterHalfSecond) {
   record_refusals(pacer_, 4s, /*growth=*/1);
   now_ += 1s;
   wait_duration_ = {};
-  record_refusals(pacer_, 500ms, /*growth=*/1);
+  record_refusals(pacer_, 501ms, /*growth=*/1);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
   record_refusals(pacer_, 1ms, /*growth=*/1);
   EXPECT_TRUE(pacer_.is_overloaded(now_));
@@ -106,6 +110,12 @@ TEST_F(ResendPacerTest, BacklogThatIsConstantOrShrinksWaits) {
   record_refusals(pacer_, 1s, /*growth=*/70);
   record_refusals(pacer_, 60s, /*growth=*/0);
   record_refusals(pacer_, 60s, /*growth=*/-1);
+  EXPECT_FALSE(pacer_.is_overloaded(now_));
+}
+
+TEST_F(ResendPacerTest, BacklogOfOutageWaits) {
+  has_confirmations_ = false;
+  record_refusals(pacer_, 60s, /*growth=*/10);
   EXPECT_FALSE(pacer_.is_overloaded(now_));
 }
 

@@ -178,12 +178,13 @@ def test_refused_request_waits_for_confirmations(client, start_node):
 
 
 def test_refused_requests_end_once_their_backlog_keeps_growing(client, start_node):
-    node = start_node(*300 * [[]], [make_refusal(1)])
+    node = start_node(*300 * [[]], lambda send: [make_refusal(1) if send.request_id else COMMITTED])
     client.connect(node, timeout_ms=10 * TIMEOUT_SECONDS * 1000)
     fill_client(client, node)
     calls = [client.submit(DEPOSIT) for _ in range(300)]
 
     def submit_and_find_ended_call():
+        client.commit(GET_BALANCE)
         calls.append(client.submit(DEPOSIT))
         return any(not call.events.empty() for call in calls)
 

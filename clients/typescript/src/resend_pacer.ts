@@ -73,7 +73,8 @@ export class ResendPacer {
     this.#holdEnd = now + OVERLOAD_HOLD_MS;
     // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
     const isGrowing = unfinishedCount > this.#peakCount || waitingCount >= this.resendBudget / 2;
-    if (!hasBacklog || !isGrowing || this.resendBudget >= MIN_UNLIMITED_BUDGET) return;
+    // Without any confirmation, it is an outage, whose backlog waits.
+    if (!hasBacklog || !isGrowing || this.#confirmationCount === 0 || this.resendBudget >= MIN_UNLIMITED_BUDGET) return;
     this.#peakCount = unfinishedCount;
     if (now < this.#nextGrowthTime) return;
     this.#nextGrowthTime = now + GROWTH_INTERVAL_MS;

@@ -73,7 +73,8 @@ final class ResendPacer {
     holdEnd = now + OVERLOAD_HOLD_MS;
     // A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
     boolean isGrowing = unfinishedCount > peakCount || waitingCount >= resendBudget / 2;
-    if (!hasBacklog || !isGrowing || resendBudget >= MIN_UNLIMITED_BUDGET)
+    // Without any confirmation, it is an outage, whose backlog waits.
+    if (!hasBacklog || !isGrowing || confirmationCount == 0 || resendBudget >= MIN_UNLIMITED_BUDGET)
       return;
     peakCount = unfinishedCount;
     if (now < nextGrowthTime)
