@@ -11,12 +11,12 @@ latency stayed at seconds until the backlog had reached its timeout.
 - They resent the oldest first, with as little as a second left. Those sends executed and timed out.
 - The backlog of up to 150,000 requests a client kept the cluster saturated after the overload.
 
-**Fix.** Resends pause only above 20% refusals. Once a backlog has grown for 2 s and a request has waited as long, refused requests without effect end at once, until the refusals stop.
+**Fix.** Resends pause only above 20% refusals. Once a backlog has grown for 3 s (a small one, for 12 s) and a request has waited for 2 s, refused requests without effect end at once, until the refusals stop.
 [The decision](../decisions/backlog-in-clients.md#an-overload-is-no-backlog) has the rule and the measurements.
 
 **Tests.** `ResendPacerTest` replaces `ExpectedFailureOfPacerAtFourPercentRefusals`. `test_refused_requests_end_once_their_backlog_keeps_growing` runs on all five libraries.
 `test_refused_request_waits_for_confirmations` still checks the exact pace, with the new cost of a refusal.
 
-**Cost.** A shortage that lasts from 2 s to the timeout now reaches the caller as refusals. Before, those requests were confirmed late. A `resend_budget` of 1,000,000 or more keeps the old behaviour.
+**Cost.** A shortage that lasts longer than that now reaches the caller as refusals. Before, those requests were confirmed late. A `resend_budget` of 1,000,000 or more keeps the old behaviour.
 
-**What remains.** The first 2 s of an overload still wait. A client with at most 256 unfinished requests is exempt, as before, so a fleet of small clients is slowed only by `retry_after_ms`.
+**What remains.** The requests of the first 3 s of an overload still wait. In a slight one, some wait for 2 s or more until its twelfth second. A client with at most 256 unfinished requests is exempt, as before, so a fleet of small clients is slowed only by `retry_after_ms`.

@@ -41,14 +41,17 @@ That cost was [bug 250](../bugs/250-refused-requests-wait-for-seconds.md). A ref
 | End a backlog that does not shrink | A caller with a fixed number of requests in flight has such a backlog, and would get refusals that it never had. Not built. |
 | Decide by the cause, `worker_queue` | A saturated disk is a lasting overload too. Not built. |
 | End a backlog whose client sets a new peak of unfinished requests in nine intervals of 250 ms | Built first. A start of 3 s at the capacity abandoned 41,000 transfers, although the p99 excess was under 1 s. |
-| **That, once a request has also waited 2 s** | Chosen. It lasts until nothing has been refused for 500 ms. |
+| **That, once a request has also waited 2 s** | The second rule. It lasts until nothing has been refused for 500 ms. |
 
-Two more rules came from runs that failed:
+Four more rules came from runs that failed:
 
 - A node refuses nothing for up to a second while its queue shrinks. The client probably took that for the end, collected another 2 s of surplus, and `payments` was normal only 3.5 s after the overload. So for 3 s
   after an overload, 0.5 s of growth renews it. A longer hold was rejected by reasoning: occasional refusals after the overload would prolong it for ever.
 - At 3,000,000/s the generators reached their own bound of 200,000 requests within 2 s. The backlog then set no new peak and stayed below the budget: 160,000 requests ended unknown, and the run never recovered.
   Any application may have such a bound, so half of the budget now counts as growth. The generators' bound became the library's default of 250,000.
+- On 20 servers, one that lost half of its cores for 5 to 10 s caused 18,000 and 78,000 abandoned requests, which used to be confirmed late. A client cannot tell that from a slight overload, except by
+  its duration. So the growth must now last 3 s if the backlog is half of the confirmations since it began, and otherwise 12 s. That case was repeated only as a unit test.
+- An isolated node refuses sends once its memory is full, and `site-rejoin` abandoned 14,578 requests during the isolation. Growth now counts only once something is confirmed.
 
 Single runs of `--fault overload` on six cores of a busy machine, with `--workers 1 --shards 15`:
 
@@ -56,10 +59,27 @@ Single runs of `--fault overload` on six cores of a busy machine, with `--worker
 |---|---|---|---|---|---|
 | `transfers`, 200,000/s | `356132f5` | 155,000 | 29; 7,012 | 533; 18,088 | Never; the base rate was near the capacity too |
 | `transfers`, 160,000/s | The first rule | 171,000 | 112; 2,228 | 199; 2,228 | 0.75 s |
-| `payments`, 190,000/s | The chosen rule alone | 273,000 | 74; 2,556 | 180; 2,916 | 3.5 s |
+| `payments`, 190,000/s | The second rule | 273,000 | 74; 2,556 | 180; 2,916 | 3.5 s |
 | `merchant`, 130,000/s | The same | 200,000 | 100; 2,523 | 152; 1,901 | 1 s, with one later peak of 77 ms |
 
-`node-crash` at 250,000/s on 32 quiet cores abandoned nothing under the chosen rule (one run, 2 million accounts).
+The final rules, on the same cores with a timeout of 5 s. The base rates were at or above the capacity, so the seconds around the overload show that capacity, and latency was never low:
+
+| Workload and base rate | Confirmed per second before; in the overload; after | Unknown | Refusals, p50; p99 in ms | Admitted, p50; p99 | The backlog was gone after |
+|---|---|---|---|---|---|
+| `payments`, 220,000/s | 201,000; 197,000; 214,000 | 0 | 46; 3,867 | 373; 3,801 | Under 2 s |
+| `transfers`, 170,000/s | 177,000; 178,000; 165,000 | 0 | 34; 3,146 | 199; 3,080 | Under 2 s |
+| `merchant`, 170,000/s | 129,000; 144,000; 157,000 | 0 | 33; 3,506 | 176; 1,573 | Under 2 s |
+
+**The target of 95% is neither shown nor refuted**, because the machine's other load moves the capacity by more than 5%. On 32 quiet cores, `merchant` confirmed 233,000/s of 550,000 under the second rule. The run at 3,000,000/s
+was not repeated. On five busy cores, `transfers` confirmed 153,000, 143,000 and 152,000/s of 180,000, 220,000 and 450,000.
+
+Faults that must not count as an overload, one run each of `payments` on the six cores:
+
+| Fault | Rate | Unconfirmed |
+|---|---|---|
+| `node-starved` for 15 s, `slow-shard`, `cold-start`, `node-crash` | 70,000/s | None |
+| `site-rejoin` | 40,000/s | None |
+| `site-rejoin` | 70,000/s | 42,265 after the site's return, probably by the budget and the timeout. `356132f5` had 27,812, most of them dropped by the generator. |
 
 ## A silent node
 
