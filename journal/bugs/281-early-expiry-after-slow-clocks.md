@@ -8,6 +8,9 @@ The same held for stamps that stand still because a node does not know the time,
 **Fix.** A leader logs a sample of its shard's clock while the time of day is behind the trusted clock, when it jumps ahead, and when a transaction is stamped while it is unknown.
 For one retention after a sample, the horizons of history and results advance from it no faster than real time. [The decision](../decisions/late-stamps.md) has the alternatives.
 
+A second tester (a model) corrected five clocks one at a time, and rows still expired after 19 s of 30: another node's stamp made a shard's clock jump before its leader's time of day did.
+A jump of the shard's clock now causes a sample too.
+
 **Tests.** `LateStamps.*` in `tests/scenarios/retention_test.cc`, and `RetentionScheduleTest.MergedLateStampSamplesKeepEveryStampForItsRetention`.
 With three real nodes under libfaketime and a retention of 30 s, a row lasted as follows, in one run each:
 

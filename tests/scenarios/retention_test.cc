@@ -424,6 +424,21 @@ TEST_F(LateStamps, HistoryLastsItsRetentionIfTheClocksAreCorrectedAfterStampsHav
   expect_full_retention();
 }
 
+TEST_F(LateStamps, HistoryLastsItsRetentionIfOtherLeadersNoticeTheCorrectionFirst) {
+  set_history_policy();
+  set_wall_clock_offsets(-15s);
+  run_for(2 * kHistoryRetention);
+  write_history();
+  for (const NodeId node : {kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore}) {
+    get_node(node).get_clock().set_wall_clock_offset(0s);
+    run_sends(200, 10ms, [&](int /*index*/) {
+      return submit_transaction(kVirginia, {make_add(virginia_wallet_, 1), make_add(tokyo_wallet_, 1),
+                                            make_add(singapore_wallet_, 1), make_add(frankfurt_wallet_, 1)});
+    });
+  }
+  expect_full_retention();
+}
+
 TEST_F(LateStamps, HistoryLastsALaterRetentionIfTheClocksAreCorrectedDuringAnOutage) {
   set_wall_clock_offsets(-24h);
   run_for(kHistoryRetention);

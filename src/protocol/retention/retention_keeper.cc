@@ -125,9 +125,13 @@ bool RetentionKeeper::may_have_late_stamps(Duration elapsed_time) const {
   // Stamps stand still while the time is unknown. Without a write, an outage would cause a sample.
   if (clock_.wall_clock == 0) return clock_.highest_stamp_clock != last_stamp_clock_;
   // They also do while it is behind. A jump ahead may be the correction of clocks that were behind.
-  return clock_.wall_clock + kMaxClockLeadUs < record_.trusted_clock ||
-         (last_wall_clock_ != 0 &&
-          clock_.wall_clock > last_wall_clock_ + elapsed_time.count() + kMaxClockLeadUs);
+  if (clock_.wall_clock + kMaxClockLeadUs < record_.trusted_clock) return true;
+  if (last_wall_clock_ == 0) return false;
+  // The stamp of a node that has noticed the correction first makes the shard's clock jump before this
+  // node's.
+  const uint64_t max_step_us = elapsed_time.count() + kMaxClockLeadUs;
+  return clock_.wall_clock > last_wall_clock_ + max_step_us ||
+         builder_.get_clock() > std::max(last_shard_clock_, last_wall_clock_) + max_step_us;
 }
 
 void RetentionKeeper::advance_purge() {
