@@ -79,13 +79,8 @@ RowCache::Slot& RowCache::probe_slot(const Page& page, uint64_t hash, std::strin
 
 std::optional<std::string_view> RowCache::find_value(uint64_t hash, std::string_view key) {
   if (pages_.empty()) return std::nullopt;
-  const Page& page = pages_[get_page_index(hash)];
-  Slot& found_slot = probe_slot(page, hash, key);
-  if (found_slot.is_empty()) return std::nullopt;
-  // A row that is read is usually written soon, or read again, and its home slot is the prefetched one. The
-  // displaced row stays reachable, because no slot between the two is empty.
-  Slot& slot = page.slots[hash % kSlotCount];
-  if (&slot != &found_slot) std::swap(slot, found_slot);
+  Slot& slot = probe_slot(pages_[get_page_index(hash)], hash, key);
+  if (slot.is_empty()) return std::nullopt;
   slot.is_referenced = true;
   const Slot::HeapRow row = slot.get_row();
   return std::string_view(row.bytes + row.key_size, row.value_size);

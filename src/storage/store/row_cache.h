@@ -22,7 +22,7 @@ class RowCache {
 
   // `hash` is hash_keyed(key) in all methods.
   void prefetch_rows(std::span<const uint64_t> hashes) const;
-  // The result is valid until the next call.
+  // The result is valid until the cache is modified.
   std::optional<std::string_view> find_value(uint64_t hash, std::string_view key);
   // Replaces the key's row. May evict other rows, and drops this one if it is too large.
   void put_row(uint64_t hash, std::string_view key, std::string_view value);

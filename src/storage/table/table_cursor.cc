@@ -15,14 +15,16 @@ class PageReader {
     if (!range.is_reverse) std::reverse(tables_.begin(), tables_.end());
   }
 
-  // `file` is the open file of the table in which the range starts.
-  void set_first_file(std::shared_ptr<const TableFile> file) { file_ = std::move(file); }
+  // Returns the file of the current table.
+  const TableFile& open_file() {
+    if (!file_) file_ = tables_.back()->open_file(/*should_keep_open=*/!is_sequential_);
+    return *file_;
+  }
 
   // Returns false after the last page.
   bool load_next_page() {
     while (!tables_.empty()) {
-      if (!file_) file_ = tables_.back()->open_file(/*should_keep_open=*/!is_sequential_);
-      if (!pages_) pages_.emplace(*file_, range_, is_sequential_);
+      if (!pages_) pages_.emplace(open_file(), range_, is_sequential_);
       if (pages_->advance_page()) {
         open_page(pages_->read_page());
         return true;
@@ -81,7 +83,7 @@ class TableCursor : public RowCursor {
   TableCursor(TableList tables, const KeyRange& range, bool is_sequential)
       : pages_(std::move(tables), range, is_sequential), range_(range) {}
 
-  void set_first_file(std::shared_ptr<const TableFile> file) { pages_.set_first_file(std::move(file)); }
+  const TableFile& open_file() { return pages_.open_file(); }
 
  protected:
   PageReader pages_;
@@ -198,32 +200,16 @@ class ReverseCursor final : public TableCursor {
   absl::InlinedVector<Row, 4> rows_;
 };
 
-std::unique_ptr<TableCursor> make_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
-  if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
-  return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
-}
-
-// Yields a bound, and then the rows. Many scans end before the bound, so their cursor is created only then.
+// Yields a bound, and then the rows.
 class DeferredCursor final : public RowCursor {
  public:
-  // `file` is that of the table in which `range` starts. The bound is `partition_prefix` and `bound_item`.
-  DeferredCursor(TableList tables, std::shared_ptr<const TableFile> file, const KeyRange& range,
-                 std::string_view partition_prefix, std::string_view bound_item)
-      : tables_(std::move(tables)),
-        file_(std::move(file)),
-        range_(range),
-        bound_(partition_prefix.size() + bound_item.size()) {
-    copy_bytes(copy_bytes(bound_.data(), partition_prefix), bound_item);
-  }
+  DeferredCursor(std::string bound, std::unique_ptr<RowCursor> rows)
+      : bound_(std::move(bound)), rows_(std::move(rows)) {}
 
   bool advance_row() override {
     if (key_.empty()) {
-      key_ = {bound_.data(), bound_.size()};
+      key_ = bound_;
       return true;
-    }
-    if (!rows_) {
-      rows_ = make_cursor(std::move(tables_), range_, /*is_sequential=*/false);
-      rows_->set_first_file(std::move(file_));
     }
     if (!rows_->advance_row()) return false;
     key_ = rows_->get_key();
@@ -232,12 +218,14 @@ class DeferredCursor final : public RowCursor {
   }
 
  private:
-  TableList tables_;
-  std::shared_ptr<const TableFile> file_;
-  const KeyRange& range_;
-  absl::InlinedVector<char, 64> bound_;
-  std::unique_ptr<TableCursor> rows_;
+  const std::string bound_;
+  const std::unique_ptr<RowCursor> rows_;
 };
+
+std::unique_ptr<TableCursor> make_cursor(TableList tables, const KeyRange& range, bool is_sequential) {
+  if (range.is_reverse) return std::make_unique<ReverseCursor>(std::move(tables), range, is_sequential);
+  return std::make_unique<ForwardCursor>(std::move(tables), range, is_sequential);
+}
 
 }  // namespace
 
@@ -248,19 +236,13 @@ std::unique_ptr<RowCursor> make_table_cursor(TableList tables, const KeyRange& r
 std::unique_ptr<RowCursor> make_deferred_cursor(TableList tables, const KeyRange& range,
                                                 std::string_view partition_prefix,
                                                 const KeyRange& item_range) {
+  std::unique_ptr<TableCursor> rows = make_cursor(std::move(tables), range, /*is_sequential=*/false);
   // Each of several tables has a row in the range, so the first table's bound holds for all.
-  std::shared_ptr<const TableFile> file =
-      (range.is_reverse ? tables.back() : tables.front())->open_file(/*should_keep_open=*/true);
-  const ItemSummary* summary = file->get_item_summary();
-  if (summary == nullptr) {
-    std::unique_ptr<TableCursor> rows = make_cursor(std::move(tables), range, /*is_sequential=*/false);
-    rows->set_first_file(std::move(file));
-    return rows;
-  }
+  const ItemSummary* summary = rows->open_file().get_item_summary();
+  if (summary == nullptr) return rows;
   const std::optional<std::string_view> bound = summary->find_bound(item_range);
   if (!bound) return nullptr;
-  return std::make_unique<DeferredCursor>(std::move(tables), std::move(file), range, partition_prefix,
-                                          *bound);
+  return std::make_unique<DeferredCursor>(fmt::format("{}{}", partition_prefix, *bound), std::move(rows));
 }
 
 }  // namespace tideline

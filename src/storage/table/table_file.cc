@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "storage/table/bloom_filter.h"
 
 namespace tideline {
@@ -68,9 +67,7 @@ void TableFile::read_root() {
   root_.index_blocks.shrink_to_fit();
 }
 
-[[gnu::noinline]] void TableFile::throw_invalid_index() const {
-  throw_corruption(path_, "invalid index in {}");
-}
+void TableFile::throw_invalid_index() const { throw_corruption(path_, "invalid index in {}"); }
 
 std::string TableFile::read_filter_bytes(size_t expected_size) const {
   DirectReader reader(context_.file_system, path_, 0);
@@ -146,12 +143,10 @@ void TableFile::read_item_summary() {
   if (bytes.size() > kMaxItemSummaryBytes || !decode(bytes, item_summary_)) throw_invalid_index();
 }
 
-[[gnu::noinline]] std::string_view TableFile::read_index_block(const BlockExtent& extent,
-                                                               BlockBuffer& buffer) const {
+std::string_view TableFile::read_index_block(const BlockExtent& extent, BlockBuffer& buffer) const {
   if (index_.empty())
     return read_block({root_.index.offset + extent.offset, extent.size}, nullptr, buffer).bytes;
   if (extent.offset > index_.size()) throw_invalid_index();
-  prefetch_bytes(index_.data() + extent.offset, std::min<size_t>(extent.size, kPageBytes));
   return decode_block(std::string_view(index_).substr(extent.offset, extent.size), path_,
                       buffer.decompressed_bytes, {table_id_, root_.index.offset + extent.offset})
       .bytes;
@@ -180,7 +175,7 @@ StoredBlock PageSource::read_stored_page() {
                       {file_.table_id_, extent.offset});
 }
 
-[[gnu::flatten]] void PageSource::load_index_block(size_t block_index) {
+void PageSource::load_index_block(size_t block_index) {
   block_index_ = block_index;
   const IndexBlockEntry& block = file_.root_.index_blocks[block_index];
   pages_.clear();
@@ -190,11 +185,7 @@ StoredBlock PageSource::read_stored_page() {
   do {
     PageEntry entry;
     if (!decoder.read(entry)) file_.throw_invalid_index();
-    // Copying a Page that has just been built would wait for its stores.
-    Page& page = pages_.emplace_back();
-    page.separator = {entry.separator.data(), entry.separator.size()};
-    page.extent.offset = offset;
-    page.extent.size = entry.size;
+    pages_.push_back({entry.separator, {offset, entry.size}});
     offset += entry.size;
   } while (!decoder.is_empty());
 }
