@@ -10,7 +10,9 @@
 namespace tideline::bench {
 namespace {
 
-constexpr auto kCallTimeout = std::chrono::seconds(30);
+// All lanes queue for one worker. On a slow machine, their largest requests take longer together than the
+// library's default timeout.
+constexpr auto kCallTimeout = std::chrono::seconds(120);
 
 class StreamLoop {
  public:
@@ -33,17 +35,18 @@ class StreamLoop {
     callbacks.on_final = [this, start_time, &lane](const client::Result& result) {
       handle_result(lane, start_time, result);
     };
+    const client::RequestOptions options{.timeout = kCallTimeout};
     pending_.add_request();
     if (operation_.call == OperationCase::Call::kLookUp) {
-      client_.submit_look_up(lane.partition, lane.preparation_id, std::move(callbacks));
+      client_.submit_look_up(lane.partition, lane.preparation_id, std::move(callbacks), options);
     } else if (operation_.call == OperationCase::Call::kInteractive) {
       client_.transact_async(
           [this, &lane](auto& transaction) { return operation_.run_body(lane, transaction); },
-          std::move(callbacks));
+          std::move(callbacks), options);
     } else {
       client::Transaction transaction;
       operation_.add_operations(lane, transaction);
-      client_.submit(transaction, std::move(callbacks));
+      client_.submit(transaction, std::move(callbacks), options);
     }
   }
 
