@@ -39,3 +39,6 @@ All changes together, `payments` with 2 million accounts on 32 quiet cores, in t
 
 **The halving is reached only for the generators on five cores.** At 1,000,000/s they gained a sixth, and the servers' change is within the noise. What remains per request is spread over about 60 functions. What remains
 per message is gRPC's: see [many connections](client-connections.md#more-threads-and-two-distortions). The front end with TLS on 20 servers was not measured again.
+
+`bench operations` shows no change beyond its noise. For a stamped put of 100 bytes on the stream, in four alternating pairs on six busy cores, the old library confirmed 25,800 to 25,900/s at 3.7 to 4.0 us, and the new one
+24,100 to 26,700/s at 3.8 to 4.1 us. An earlier single pair over all cases of 100 bytes was dearer for the new build, by up to 31% in the client and twofold in the servers, and also in the unary calls, which use no library. The alternating runs did not repeat that.
