@@ -174,7 +174,7 @@ The batches were not measured by themselves.
 | `epoch_interval` of 500 µs, so that every tick seals | 0.2 to 0.5 ms of excess (measured) | Up to 10% more bytes with LZ4. `attempt_expiry_epochs` must double |
 | Write a new segment once before its use | 0.4 ms and a fifth of the log's CPU, until the log is recycled. A sync of a growing file makes three context switches, and is the longest wait left | Writes the retention twice |
 | Submit the log's write through io_uring from the flushing thread | 2 to 3 µs | The storage simulation replaces libc's calls, and would need a model of the ring |
-| Poll the socket on the worker thread that starts a tick | 1 to 2 µs, 0.4 ms | The transport's thread must take over when the workers idle or stall |
+| Poll the socket on the worker thread that starts a tick ([since built](hand-overs.md)) | 1 to 2 µs, 0.4 ms | The transport's thread must take over when the workers idle or stall |
 | Run the front end on that thread too, and answer within the tick | 1 to 2 µs, 0.4 ms of provisional latency | gRPC's calls are bound to their thread's queue |
 | Visit only the replicas that have work | Unknown. With 64 shards, the workers of a node use 0.4 core at only 25,000/s | In the protocol |
 | Profile-guided optimization | 10% of the workers | `make` would have to run a cluster and build twice |

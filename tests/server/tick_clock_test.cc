@@ -112,7 +112,7 @@ TEST_F(TickClockTest, PeriodOfASmallNodeGrowsFurtherWhileItsThreadsHardlySleep) 
     run_ticks(clock, core_count, 75);
     EXPECT_LE(clock.get_period(), max_period);
     run_ticks(clock, core_count, 82, /*overhead_percent=*/15);
-    EXPECT_NEAR(clock.get_period().count(), max_period.count() * kCoreCount / core_count, 10);
+    EXPECT_NEAR(clock.get_period().count(), (max_period * kCoreCount / core_count).count(), 10);
     run_ticks(clock, core_count, 10);
     EXPECT_EQ(clock.get_period(), kPeriod);
   }
