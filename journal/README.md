@@ -11,6 +11,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 - [Access control](decisions/access-control.md)
 - [Admission control and slow clients](decisions/admission.md)
+- [Memory that no pool counts](decisions/allocator-fragmentation.md)
+- [Packing the log and applying it on three copies](decisions/applying-the-log.md)
 - [Arbiters](decisions/arbiters.md)
 - [When an archive may delete](decisions/archive-age-and-erasure.md)
 - [The archive and the feed across a split](decisions/archive-and-splits.md)
@@ -21,6 +23,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Keeping the benchmark away from live data](decisions/benchmark-safety.md)
 - [Checks that were changed for 0.4.0](decisions/changed-checks-of-0.4.0.md)
 - [Many client connections, and TCP BBR](decisions/client-connections.md)
+- [The CPU time of clients and of the front end](decisions/client-cpu.md)
 - [Which nodes a library uses](decisions/client-endpoints.md)
 - [Client libraries](decisions/client-library.md)
 - [The clock guard](decisions/clock-guard.md)
@@ -42,15 +45,18 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The feed in a week of archive, with sixteen consumers behind](decisions/feed-at-full-size.md)
 - [Where a feed starts, and when it leaves a server](decisions/feed-start-and-failover.md)
 - [The change feed](decisions/feed.md)
+- [The cost of flushes and merges](decisions/flush-cost.md)
 - [Fuzzing the parsers that need a cluster](decisions/fuzzing.md)
 - [Deleted rows, wide partitions and expensive scans](decisions/garbage-collection.md)
 - [Replicas that run but cannot work](decisions/gray-failures.md)
+- [Hand-overs between threads, and five cores](decisions/hand-overs.md)
 - [The history checker](decisions/history-checker.md)
 - [Tables for history and for time-ordered ids](decisions/history-tables.md)
 - [Overload of a hot shard](decisions/hot-shard-overload.md)
 - [Import](decisions/import.md)
 - [Request ids of interactive transactions](decisions/interactive-request-ids.md)
 - [Execution without overlay keys](decisions/keyless-execution.md)
+- [Stamps that understate the time](decisions/late-stamps.md)
 - [Links that fail while they look connected](decisions/link-failures.md)
 - [The load generator and its audit](decisions/load-generator.md)
 - [Controlling the processes of a local cluster](decisions/local-cluster.md)
@@ -70,6 +76,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [CPU per transaction on the way to 1,000,000/s](decisions/performance.md)
 - [Plain items that look like history](decisions/plain-items-and-history.md)
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
+- [A profile-guided build](decisions/profile-guided-build.md)
 - [The independent check of 0.3.0](decisions/promise-check-0.3.0.md)
 - [Checking the documented promises from outside](decisions/promise-check.md)
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
@@ -87,10 +94,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Scaling out to 40 machines](decisions/scale-out.md)
 - [Scans, and rejections for size](decisions/scans-and-limits.md)
 - [Scheduling rules and the alternative designs](decisions/scheduling.md)
+- [Tables that are built once](decisions/shipped-tables.md)
 - [Simulating the operator and the controller](decisions/simulated-operator.md)
 - [The deterministic simulator](decisions/simulator.md)
+- [Slow servers and a lost site among many servers](decisions/slow-servers.md)
 - [Snapshot reads](decisions/snapshot-reads.md)
 - [The speed of a snapshot transfer](decisions/snapshot-transfer.md)
+- [The pause of a split](decisions/split-pause.md)
 - [Splits](decisions/splits.md)
 - [Clients that lack CPU time](decisions/starved-clients.md)
 - [Statements from the disk](decisions/statements-from-disk.md)

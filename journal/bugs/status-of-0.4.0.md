@@ -4,13 +4,13 @@ Each bug's own entry has its cost. Bugs from 252 on were found by the testers (m
 
 | State | Bugs |
 |---|---|
-| Fixed | 171 to 177, 180 to 192, 194, 195, 197 to 199, 201 to 204, 206, 210 to 214, 216 to 219, 222, 224 to 230, 233, 235 to 243, 245 to 247, 252, 254 to 264, 282, 283, C2, C4, L4, U3, W7 |
-| Fixed, with a remainder that its entry names | 170, 179, 207, 208, 232, 234, 244, 251, 270 |
+| Fixed | 171 to 177, 180 to 192, 194, 195, 197 to 199, 201 to 204, 206, 210 to 214, 216 to 219, 222, 224 to 230, 233, 235 to 243, 245 to 249, 252, 254 to 264, 282, 283, 322, C2, C4, L4, U3, W7 |
+| Fixed, with a remainder that its entry names | 170, 179, 207, 208, 232, 234, 244, 250, 251, 270, 293 (A14) |
 | Partly fixed, with an expected failure | 178, 193, 196, 200, 205, 209 (280), 215, 220, 223, 231, 281, C5 (267) |
-| Open, with an expected failure | 58, 61, 221, 248, 250, 253, 265, 266 (W6) |
-| Open, without a test | 249, 284 |
+| Open, with an expected failure | 58, 61, 221, 253, 265, 266 (W6) |
+| Open, without a test | 284, A7, A10, U4 |
 | Not reproduced | U2 |
-| Not examined | A5, A7 to A14, C6, S2 to S4, U4, U8, W3, W5 |
+| Not examined | A5, A8, A9, A13, C6, S2 to S4, U8, W3, W5 |
 
 ## Scripts whose setup a fix has changed
 

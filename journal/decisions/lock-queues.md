@@ -75,3 +75,8 @@ Reads that overlap form a convoy. With 20 reads a second of random pairs among f
 finished and nothing was withdrawn, but the credits' p50 excess was 1.3 s.
 
 A check of range locks costs the piece's writes times the partition's range holders.
+
+## `interactive` at 2,000/s
+
+On 300,000 accounts, its p99 grows throughout a run, and after 30 s 0.4% have timed out, all on hot accounts. The hottest account is asked for about ten read-modify-writes a second, and one a round trip is about five.
+So that key is saturated, and its queue grows. Transactions without a hot account had a p99 excess of 244 ms, and all were confirmed. Nothing was changed.

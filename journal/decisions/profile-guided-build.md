@@ -24,6 +24,17 @@ Three alternations on 32 quiet cores ran `payments` at 1,200,000/s, with 20 mill
 | `-O2` | 17.6; 18.2; one run with steal time left over 1% unconfirmed | 23; 42 and 26; 59 |
 | As built | 16.5; 16.5; 17.9 with steal time | 19; 32 and 19; 33 and 28; 51 |
 
+## The commit path by hand
+
+The leaders' side of a transaction of `payments` takes about 17,000 instructions and 80 of the cache misses, in a hundred functions. Most misses are on objects that wait a round trip: a write set has 312 bytes, a send 304,
+and a prepared piece 496. These were estimated from Callgrind's counts, and not built:
+
+| Design | Saves |
+|---|---|
+| Moving the rarely used members out of those objects | About 5 of 144 misses |
+| Keeping resolved writes in a ring of encoded records, whose eviction touches nothing | About 6 misses and 300 instructions, for a second kind of write set |
+| Logging no `Writes` record at an origin unless another transaction touches its keys | About 500 instructions, for a new rule of recovery |
+
 ## As built
 
 `make` builds an instrumented `tideline-replay`, runs nine short replays, and builds the program with their profile. The replay needs no port and no real time, so a busy machine records the same profile.
