@@ -115,6 +115,36 @@ The largest steady growth, about 20 KiB a minute, was the capacity that the buck
 
 Both miss their targets of 90% and 70%. No follower needed a snapshot. The loss is a step from the empty store, and hardly grows with the depth. Statements that read evicted history, and merges left from the fill, are suspects; neither was profiled.
 
+## One shard of 10 GB
+
+Filling it through a cluster with 512 MiB ran at 4 MB/s on a busy machine. So a program that is not part of the project wrote 95 to 101 million ids and their history through `DiskShardStore`, with its merges,
+and these tables were linked into all three copies as their oldest runs. Each cluster had eight cores of a quiet machine and 512 MiB for each node, and its tables were evicted every 2 s.
+The four ran at the same time, `opaque` for 20 s, with 130,000/s offered and then with 190,000/s. All audits passed.
+
+| Ids | Empty | 10 GB | Share | Server CPU, us: empty; deep |
+|---|---|---|---|---|
+| UUIDv7 | 95,382; 95,796 | 66,400; 68,081 | 70%; 71% | 46; 67 |
+| Random | 75,189; 78,301 | 36,002; 35,132 | 48%; 45% | 56; 144 |
+
+Both miss their targets of 90% and 70%. On a busy machine, with six cores, the shares were 82% and 36%. The previous code had 89% and 55% there, at 200,000/s offered, when storage still had 208 MiB of the budget instead of 144.
+
+- **UUIDv7.** The scan threads take 16 s instead of 2, for statements that read evicted history from several runs. The worker also pays more for each transaction, which was not explained.
+- **Random.** The filters get about 44 MB, under 4 bits for each id, and the read threads make about 2.5 file reads for each transaction. A ribbon filter of that size would pass less than half as many ids,
+  but needs a new format. The worker's probes of 14 filters took about 3 us for each transaction, in spite of their prefetches.
+
+A model of the run sizes and filter words, for 50 to 150 million ids, compared rules for poorly filtered runs. The second was chosen. Its gain was not measured by itself on a store.
+
+| Reads; rewrites for each id, with filters of | 30 MB | 60 MB | 200 MB |
+|---|---|---|---|
+| Three runs, if that saves 0.1 reads | 0.83; 3.7 | 0.33; 3.7 | 0.03; 2.6 |
+| Two runs within a factor of 3, 0.1 reads | 0.64; 5.2 | 0.27; 4.4 | 0.03; 2.6 |
+| Three runs, 0.02 reads | 0.80; 4.1 | 0.34; 4.4 | 0.03; 4.0 |
+| Two runs, 0.02 reads | 0.57; 7.1 | 0.23; 6.4 | 0.03; 4.0 |
+
+After [bug 311](../bugs/311-rebuild-is-slow-under-a-small-budget.md), a wiped copy received 147 MB/s for 20 s at 50,000/s on the quiet machine. On the busy one, all 10 GB took 108 s, which is 93 MB/s.
+
+**No run has passed an audit through a crash, a split and a rebuild of this shard.** One served through a split and a crash, but reached its time limit during the audit. Two with a crash and a rebuild were stopped for lack of disk space.
+
 ## Erasure on real nodes
 
 After `erase --wait`, no file of a local cluster had the values in five cases: a store that was damaged and rebuilt before the erasure, or during it, a wiped disk, a split followed by a move,

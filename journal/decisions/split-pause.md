@@ -20,6 +20,9 @@ Five nodes on six cores, `payments` at 30,000/s, and 20 splits, on a disk that o
 
 The second run still had 13 syncs in the fork, and its worst splits met stalls of the disk on all three copies at once.
 
+With all fixes, one run of `scripts/benchmark_membership.py grow` at 250,000/s on a quiet machine confirmed every request. Each site's nodes led 7 and 6 shards, or 6 and 6.
+The worst p99 excess of 250 ms was 414 ms while growing, **1,081 ms while splitting (target: 1,000)** and 471 ms while shrinking. The 64 splits took 69 s.
+
 ## Options
 
 | Option | Verdict |

@@ -15,8 +15,8 @@ About a dozen places post tasks that refer to a store, to thread pools that all 
 | Pass a task group to each of those places | A new place that forgets it uses freed memory, and only after a corruption |
 | Give each store its own `StoreContext`, whose pools are handles with the store's own `StopSignal` | Chosen. No such place changed, and long tasks already poll that signal |
 
-`StoreSet` closes a store by setting its signal, waiting for the running tasks, and taking their results, which count against a limit of the node. The
-context and the signal stay allocated, about 500 bytes for each rebuild, because queued tasks refer to them.
+`StoreSet` closes a store by setting its signal, waiting for the running tasks, and taking their results, which count against a limit of the node. Queued
+tasks and tables share the ownership of the context and the signal.
 
 ## Replacing the replica
 
@@ -31,7 +31,7 @@ passed two records early. The new store's barrier adds them, and `RunningDamageT
 
 ## The worker of a shard
 
-`Topology::assign_workers` runs once per start, and covers the shards without a replica too. No later topology changes its result, so a replica that is
+`Topology::assign_workers` runs once per start, and covers the shards without a replica too. Only the child of a split [gets its worker later](split-pause.md), so a replica that is
 added goes to the worker that already gets the shard's messages.
 
 [Creating and deleting replicas](replica-lifecycle.md) builds on this.
