@@ -94,10 +94,12 @@ struct SessionEndpoint {
   }
 
   TransportOptions options;
+  net::UplinkPacer uplink_pacer;
   PeerStatistics statistics;
   net::Session session{options,
                        static_cast<NodeId>(1 - options.node),
                        {1, net::make_checksum_protection(), net::make_checksum_protection()},
+                       uplink_pacer,
                        statistics};
   std::vector<IncomingFrame> frames;
 };
