@@ -61,4 +61,34 @@ The C++ and Python libraries fetch a new description while they are busy, so the
 The handover to another site needs no data, and remains the fast reaction. It [rarely started](../bugs/303-late-worker-keeps-its-shards.md), because the delay had to stay above its limit for a round trip and two heartbeats.
 Its return after 4 to 64 s is unchanged.
 
+The chosen design has two runs of evidence, and neither has a control on the same machines.
+
+- **It helped once.** A server with 4.6 cores of steal time throughout was emptied within 17 s. The median p99 of 250 ms was 113 in the first 16 s of that run, and 44 in the last 16, with an echo of 45 and 27.
+  Another server became quiet at about the same time, so part of that gain is not the design's.
+- **It did not help with the paused server,** which led no merchant. The moves began after 46 s, and the first snapshots took 19 to 26 s, because they came from that server. The p99 of 250 ms reached 614 meanwhile.
+  The whole run had a p99 of 141, against 129 for `114eb441`, which moved nothing away.
+
 Not built: a fourth copy at the leader's site, which would make the local move instant at a third more disk and CPU time; and a snapshot from a distant follower, which would spare the slow server.
+
+## Against `114eb441`
+
+One set of machines, in this order, with builds without a profile. Healthy runs took 30 s, and runs with a lost site 50 s, of which Tokyo was away for 20. Every arrival was confirmed.
+
+| Build | Healthy: p50; p99; median p99 of 250 ms | Echo | Highest steal time | Server CPU, us | Site loss: largest excess | Balancing moves |
+|---|---|---|---|---|---|---|
+| `114eb441` | 20; 92; 56 | 27 | 2.0 | 35.9 | 2,490 | 20 |
+| `d4dd5349` | 18; 113; 63 | 36 | 3.7 | 31.8 | 2,327 | 2 |
+| `114eb441` | 25; 143; 129 | 40 | 3.8 | 35.7 | Not run | 33 |
+| `3bcbb911` | 22; 143; 98 | 42 | 4.2 | 32.0 | 4,719 | 0 |
+
+**Both targets are missed, and these runs show no gain in either.** The median p99 lay 28 and 56 ms above the echo, against 29 and 89 before and a target of 15. The steal time differed between the runs by more than the code did.
+
+- **The site's loss.** The release ran on quiet machines, and its return caused no peak. In the last row, the node of Singapore that got Tokyo's clients first and
+  several of its shards had 4.5 cores of steal time. Its copies cannot move then, because those shards lack their third.
+- **The p99.** An echo passes two machines once. A request passes a generator machine twice, and two to five servers, and waits for the slowest. Generator machines had up to 4.8 cores of steal time, which no server can avoid.
+  Slow spans are shorter than a move. Only a second local copy, or machines without steal time, would remove them from the path.
+
+## Left open
+
+- `election_storm` had a p99 of 250 and 160 ms in two runs beside other work, against a limit of 200. With 4,096 shards it was 186 even before the crash. The profile is flat: visits of about 2,400 replicas by one worker.
+- One nearly full disk still stops new data on all shards of its node.
