@@ -88,6 +88,11 @@ One set of machines, in this order, with builds without a profile. Healthy runs 
 - **The p99.** An echo passes two machines once. A request passes a generator machine twice, and two to five servers, and waits for the slowest. Generator machines had up to 4.8 cores of steal time, which no server can avoid.
   Slow spans are shorter than a move. Only a second local copy, or machines without steal time, would remove them from the path.
 
+## Forty servers
+
+[The manual](../../docs/performance/scaling.md#throughput) has the three trials, of `138719c5`. 2,000,000/s now counts, and 4,000,000/s was confirmed whole, where `707b8452` confirmed 99.8% of 3,500,000/s with a p99 of 5.4 s. Those were other machines,
+with more steal time. At 4,000,000/s, 3.8 million sends were refused with `worker_queue`, and the slowest request took 6.6 s. A merchant's shard then has 80,000 credits a second on one thread, which is the likely cause; the trial had no trace.
+
 ## Left open
 
 - `election_storm` had a p99 of 250 and 160 ms in two runs beside other work, against a limit of 200. With 4,096 shards it was 186 even before the crash. The profile is flat: visits of about 2,400 replicas by one worker.
