@@ -88,6 +88,9 @@ One set of machines, in this order, with builds without a profile. Healthy runs 
 - **The p99.** An echo passes two machines once. A request passes a generator machine twice, and two to five servers, and waits for the slowest. Generator machines had up to 4.8 cores of steal time, which no server can avoid.
   Slow spans are shorter than a move. Only a second local copy, or machines without steal time, would remove them from the path.
 
+**The table of phases is missing for the new code.** The trace patch applies to `3bcbb911`, with two conflicts among includes. A first run recorded nothing, because the recorder finds only programs whose names begin with `tideline`.
+In a second, all 22,320 samples got a path, but the machines were released before the tables had been written. That run of 26 s had an excess p50 of 22 and a p99 of 66, an echo of 19, and at most 2.6 cores of steal time.
+
 ## Forty servers
 
 [The manual](../../docs/performance/scaling.md#throughput) has the three trials, of `138719c5`. 2,000,000/s now counts, and 4,000,000/s was confirmed whole, where `707b8452` confirmed 99.8% of 3,500,000/s with a p99 of 5.4 s. Those were other machines,
