@@ -103,6 +103,17 @@ In the last row, Tideline's processes got only three of the five cores. No run r
 
 250,000/s leave 20 us for everything. The best run needed 21.4: the workers 14.5, the generators 3.3, the front end 2.0, and the log, the transport and the emulator 1.4 together. So the workers stand in the way, and no longer the ticks.
 
+**On the idle machine,** `138719c5` as `make` builds it was offered 240,000/s, with its data on the disk. All audits passed, and nothing was abandoned.
+
+| Tideline, per second | Server CPU, us | Excess p50; p99, ms | TigerBeetle, per second | Server CPU, us | Ratio |
+|---|---|---|---|---|---|
+| 240,655 | 16.3 | 72; 291 | 257,499 | 10.5 | 0.93 |
+| 233,851 | 17.0 | 93; 1,131 | 242,298 | 11.4 | 0.97 |
+| 230,026 | 17.5 | 131; 1,163 | 218,587 | 11.9 | 1.05 |
+
+Three runs of TigerBeetle just before these had 243,000 to 255,000/s, so the last ratio is its slow run, and the target of 1.0 is missed by about 5%. The workers take 13.2 to 14.4 of 19.6 to 21.1 us.
+Flushes took only 0.2 us, because 7 s hardly fill the write buffers, so a longer run would be slower.
+
 ## Not built
 
 Segments written ahead with zeros had [gained 0.3 ms](threading.md#what-did-not-help) until the log is first recycled, for twice its writes. Flush threads under `SCHED_IDLE` were part of the sweep that was lost.
