@@ -63,8 +63,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Lock queues, retries at the origin, and the choice of origin and decider](decisions/lock-queues.md)
 - [The write-ahead log](decisions/log.md)
 - [Checks that were loosened, or that avoided a fault](decisions/loosened-checks.md)
-- [Measurements of 0.4.0 on one machine](decisions/measurements-of-0.4.0.md)
 - [Measurements of 0.3.0 on one machine](decisions/measurements-of-0.3.0.md)
+- [Measurements of 0.4.0 on one machine](decisions/measurements-of-0.4.0.md)
 - [Measurements until 0.2.0](decisions/measurements-until-0.2.0.md)
 - [Review of incarnations, request ids and their replaced tests](decisions/membership-review.md)
 - [Keeping to the memory budget](decisions/memory-budget.md)
