@@ -20,6 +20,21 @@ It needs no message, so a leader with a false sample delays only its own shard. 
 
 A jump ahead is sampled as well. So history from before a wrong jump now lasts its whole retention, where it lasted half.
 
+## Outages
+
+Take two histories. In one, the clocks are right, and a shard has no leader for a time G. In the other, they are behind by G, and are corrected during a short outage. After a reboot, the disks and all clocks are equal in both.
+So any rule that keeps the second history's rows for their retention keeps those of the first longer by G. The first version chose punctual expiry, and lost data. Now an outage is sampled like a jump.
+
+| Option | Verdict |
+|---|---|
+| Take the evidence of nodes or shards that ran throughout | It would shorten the delay after partial outages only, and needs a message. A wrong report would delete data. |
+| `--current-time` drops the samples of outages | The operator has checked the present clock, not the earlier ones, and types it just after a correction. |
+| **Sample every interval without a leader of over 2 s** | Chosen. A failover is shorter, and data from after the outage is not delayed. |
+
+Samples are now common, so their merging matters. Merging the two oldest never let a sample reach the retention's age: with 100 outages in each retention, the delay grew without a bound.
+Merging the pair with the closest ages had the same fault, because the oldest pair always becomes the closest. The rule now counts the whole span of a merged sample, and never merges the oldest.
+In that test, the delay stays below twice the outages of one retention.
+
 ## A wrong guess
 
 The test of an outage with correct clocks failed at first. Scenarios settle with the time of day switched off, which is rightly sampled, and a young sample does not age during an outage.

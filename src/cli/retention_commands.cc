@@ -237,7 +237,7 @@ void add_retention_commands(CLI::App& app) {
       ->needs("--history");
   set.add_option("--current-time", flags->current_time,
                  "The time of day in RFC 3339, from a clock that you have checked. After an outage, expiry "
-                 "skips ahead to it")
+                 "skips ahead to it, except for the history and results from before the outage")
       ->type_name("TIME");
   set.add_flag("--confirm", flags->is_confirmed, "Set it; without this flag, only print what would expire");
   set.callback([=] { run_set(*flags); });

@@ -189,9 +189,23 @@ TEST(RetentionScheduleTest, MergedLateStampSamplesKeepEveryStampForItsRetention)
     EXPECT_FALSE(add_late_stamp_sample(kStart + step * 60 * kSecond + 1, samples));
     EXPECT_EQ(find_max_stamp_horizon(samples, kDurationUs), kStart + step * 10 * kSecond - kDurationUs);
   }
-  EXPECT_EQ(samples.size(), 16);
+  EXPECT_EQ(samples.size(), 32);
   for (ClockSample& sample : samples) sample.age_us += kDurationUs;
   EXPECT_EQ(find_max_stamp_horizon(samples, kDurationUs), UINT64_MAX);
+}
+
+TEST(RetentionScheduleTest, DelayOfRepeatedOutagesDoesNotAccumulate) {
+  constexpr uint64_t kDurationUs = 1000 * kSecond;
+  std::vector<ClockSample> samples;
+  uint64_t clock = kStart;
+  // Each retention has 100 outages of 5 s.
+  for (int step = 0; step < 10'000; ++step) {
+    add_late_stamp_sample(clock, samples);
+    for (ClockSample& sample : samples) sample.age_us += 10 * kSecond;
+    clock += 15 * kSecond;
+    ASSERT_GE(find_max_stamp_horizon(samples, kDurationUs), clock - kDurationUs - 2 * 500 * kSecond) << step;
+  }
+  EXPECT_LE(find_max_stamp_horizon(samples, kDurationUs), clock - kDurationUs - 495 * kSecond);
 }
 
 TEST(RetentionScheduleTest, PurgeClockFromTheFutureDelaysNoErasure) {

@@ -464,8 +464,7 @@ TEST_F(LateStamps, HistoryLastsItsRetentionIfItIsWrittenWhileTheTimeIsUnknown) {
   expect_full_retention();
 }
 
-// The row is younger than its retention. A fix replaces the row count with 1.
-TEST_F(LateStamps, ExpectedFailureIfTheClocksAreCorrectedDuringAnOutageAfterStampsHaveResumed) {
+TEST_F(LateStamps, HistoryLastsItsRetentionIfTheClocksAreCorrectedDuringAnOutageAfterStampsHaveResumed) {
   set_history_policy();
   set_wall_clock_offsets(-15s);
   run_for(2 * kHistoryRetention);
@@ -473,16 +472,41 @@ TEST_F(LateStamps, ExpectedFailureIfTheClocksAreCorrectedDuringAnOutageAfterStam
   for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
   set_wall_clock_offsets(0s);
   for (SimulatedNode& node : cluster_->get_nodes()) node.start_process();
-  expect_row_count(kHistoryRetention - 2s, 0);
+  expect_full_retention();
 }
 
-TEST_F(LateStamps, OutageWithCorrectClocksDelaysNoExpiryAfterTheCatchUp) {
+TEST_F(LateStamps, HistoryLastsItsRetentionIfTheClocksAreCorrectedWhileOnlyItsShardHasNoLeader) {
+  set_history_policy();
+  set_wall_clock_offsets(-15s);
+  run_for(2 * kHistoryRetention);
+  write_history();
+  const std::array faults = {isolate_node(kTokyo), isolate_node(kSingapore)};
+  run_for(2s);
+  set_wall_clock_offsets(0s);
+  run_for(2s);
+  for (const LinkFaultId fault : faults) remove_link_fault(fault);
+  expect_full_retention();
+}
+
+// No node can distinguish this outage from a correction of the clocks by its length.
+TEST_F(LateStamps, OutageDelaysOnlyTheExpiryOfEarlierHistoryAndOnlyByItsLength) {
   set_history_policy();
   write_history();
   for (SimulatedNode& node : cluster_->get_nodes()) node.crash_process();
   run_for(kRetention);
   heal_and_settle();
+  const Duration outage = Duration(get_wall_clock() - write_clock_);
+  expect_row_count(kHistoryRetention + kRetention - 2s, 1);
+  expect_row_count(kHistoryRetention + outage + 2s, 0);
+  write_history();
   expect_row_count(kHistoryRetention + 2s, 0);
+}
+
+TEST_F(LateStamps, FailoverDelaysNoExpiry) {
+  set_history_policy();
+  write_history();
+  get_node(kTokyo).crash_process();
+  expect_row_count(kHistoryRetention + 1s, 0);
 }
 
 // The id should have expired. A fix replaces the last answer with "not_found".

@@ -8,11 +8,27 @@ namespace {
 // The gap between two samples stays below the age of the later one divided by this.
 constexpr uint64_t kAgePerGap = 4;
 // Every checkpoint has the samples, so further ones are merged into stricter ones.
-constexpr size_t kMaxLateStampSampleCount = 16;
+constexpr size_t kMaxLateStampSampleCount = 32;
 
 // Returns a sample that limits every horizon at least as much as `earlier` and `later` do.
 ClockSample merge_late_stamp_samples(const ClockSample& earlier, const ClockSample& later) {
   return {std::min(earlier.clock + earlier.age_us - later.age_us, later.clock), later.age_us};
+}
+
+// A merged sample stands for all jumps since its predecessor, and makes them as young as itself. This chooses
+// the merge that understates their ages by the lowest factor. Always merging the oldest samples would let
+// frequent outages delay expiry by the sum of all of them.
+void merge_closest_samples(std::vector<ClockSample>& samples) {
+  const auto compute_age_ratio = [&](size_t index) {
+    return static_cast<double>(samples[index - 2].age_us + kMaxClockLeadUs) /
+           static_cast<double>(samples[index].age_us + kMaxClockLeadUs);
+  };
+  size_t index = 2;
+  for (size_t other = index + 1; other < samples.size(); ++other) {
+    if (compute_age_ratio(other) < compute_age_ratio(index)) index = other;
+  }
+  samples[index - 1] = merge_late_stamp_samples(samples[index - 1], samples[index]);
+  samples.erase(samples.begin() + static_cast<ptrdiff_t>(index));
 }
 
 }  // namespace
@@ -53,10 +69,7 @@ bool add_late_stamp_sample(uint64_t clock, std::vector<ClockSample>& samples) {
     return false;
   }
   samples.push_back({.clock = clock});
-  if (samples.size() > kMaxLateStampSampleCount) {
-    samples[1] = merge_late_stamp_samples(samples[0], samples[1]);
-    samples.erase(samples.begin());
-  }
+  if (samples.size() > kMaxLateStampSampleCount) merge_closest_samples(samples);
   return true;
 }
 

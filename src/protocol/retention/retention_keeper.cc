@@ -37,7 +37,7 @@ void RetentionKeeper::resume_from_state(const LogState& state) {
   adopt_settings({}, record_);
   logged_trusted_clock_ = record_.trusted_clock;
   inherited_write_clock_ = record_.untimed_write_clock;
-  last_wall_clock_ = clock_.wall_clock;
+  // No leader has measured the time since the shard's last clock, so that interval counts as a jump.
   last_shard_clock_ = builder_.get_clock();
   last_stamp_clock_ = clock_.highest_stamp_clock;
   check_.policy = &record_.settings.policy;
@@ -92,6 +92,8 @@ void RetentionKeeper::on_heartbeat() {
 
 void RetentionKeeper::complete_epoch() {
   if (check_.has_untimed_write) take_untimed_write();
+  // The next leader cannot detect a jump that this epoch logs, so the sample must be in the same epoch.
+  if (get_clock_step() > kMaxClockLeadUs) update_trusted_clock();
   if (is_record_due_) advance_record();
   if (!std::exchange(is_record_changed_, false) &&
       record_.trusted_clock < logged_trusted_clock_ + kTrustedClockLogIntervalUs)
@@ -108,10 +110,10 @@ void RetentionKeeper::complete_epoch() {
 
 void RetentionKeeper::update_trusted_clock() {
   const Duration elapsed_time = clock_.now - std::exchange(last_clock_update_time_, clock_.now);
+  const bool needs_sample = may_have_late_stamps(elapsed_time);
   advance_trusted_clock(clock_.wall_clock, elapsed_time, record_, peer_trusted_clock_);
   sample_timer_.age_samples(elapsed_time, clock_.wall_clock, record_);
-  if (may_have_late_stamps(elapsed_time) &&
-      add_late_stamp_sample(last_shard_clock_, record_.late_stamp_samples)) {
+  if (needs_sample && add_late_stamp_sample(last_shard_clock_, record_.late_stamp_samples)) {
     is_record_changed_ = true;
     // A shard whose clock stands still seals no idle epoch.
     builder_.take_position();
@@ -122,16 +124,22 @@ void RetentionKeeper::update_trusted_clock() {
 }
 
 bool RetentionKeeper::may_have_late_stamps(Duration elapsed_time) const {
-  // Stamps stand still while the time is unknown. Without a write, an outage would cause a sample.
-  if (clock_.wall_clock == 0) return clock_.highest_stamp_clock != last_stamp_clock_;
-  // They also do while it is behind. A jump ahead may be the correction of clocks that were behind.
-  if (clock_.wall_clock + kMaxClockLeadUs < record_.trusted_clock) return true;
-  if (last_wall_clock_ == 0) return false;
-  // The stamp of a node that has noticed the correction first makes the shard's clock jump before this
-  // node's.
+  // A jump ahead may be the correction of clocks that were behind. The stamp of a node that has noticed it
+  // first makes the shard's clock jump before this node's.
   const uint64_t max_step_us = elapsed_time.count() + kMaxClockLeadUs;
-  return clock_.wall_clock > last_wall_clock_ + max_step_us ||
-         builder_.get_clock() > std::max(last_shard_clock_, last_wall_clock_) + max_step_us;
+  if (last_wall_clock_ != 0 && clock_.wall_clock > last_wall_clock_ + max_step_us) return true;
+  if (get_clock_step() > max_step_us) return true;
+  // Stamps stand still while the time is unknown.
+  if (clock_.wall_clock == 0) return clock_.highest_stamp_clock != last_stamp_clock_;
+  // They also do while it is behind.
+  return clock_.wall_clock + kMaxClockLeadUs < record_.trusted_clock;
+}
+
+uint64_t RetentionKeeper::get_clock_step() const {
+  // A new or restored shard has no earlier time of day.
+  if (record_.trusted_clock == 0) return 0;
+  const uint64_t last_clock = std::max(last_shard_clock_, last_wall_clock_);
+  return std::max({clock_.wall_clock, builder_.get_clock(), last_clock}) - last_clock;
 }
 
 void RetentionKeeper::advance_purge() {

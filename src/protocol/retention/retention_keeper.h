@@ -48,6 +48,8 @@ class RetentionKeeper {
   void update_trusted_clock();
   // True if stamps since the last update_trusted_clock, `elapsed_time` ago, may be below the true time.
   bool may_have_late_stamps(Duration elapsed_time) const;
+  // Returns how far the time of day or the shard's clock is beyond both at the last update_trusted_clock.
+  uint64_t get_clock_step() const;
   void advance_purge();
   RetentionUpdate make_update() const;
   // On kPolicyShard, sends a new policy to all other shards.
