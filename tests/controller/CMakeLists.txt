@@ -1,1 +1,1 @@
-add_component_test(controller tideline_controller tideline_sim tideline_protocol)
+add_component_test(controller tideline_admin tideline_controller tideline_sim tideline_protocol)

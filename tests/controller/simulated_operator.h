@@ -1,21 +1,16 @@
-// Runs the production TopologyUpdate and Controller in a simulated cluster, with random commands that
-// overlap, and of which some are abandoned after their write.
+// Runs the controllers of a simulated cluster, and issues random commands. These overlap, and some are
+// repeated or abandoned after their write.
 #pragma once
 
-#include <list>
 #include <optional>
 #include <string>
 
-#include "controller/controller.h"
-#include "model/topology_update.h"
-#include "sim/cluster/simulated_cluster.h"
+#include "controller/simulated_controllers.h"
 
 namespace tideline::sim {
 
 class SimulatedOperator {
  public:
-  static constexpr Duration kRepairDelay = std::chrono::seconds(12);
-
   explicit SimulatedOperator(SimulatedCluster& cluster);
   SimulatedOperator(const SimulatedOperator&) = delete;
   SimulatedOperator& operator=(const SimulatedOperator&) = delete;
@@ -26,36 +21,25 @@ class SimulatedOperator {
   // Describes a command, a move or a split that has not ended, or a node with an old topology. Returns an
   // empty string if there is none.
   std::string find_unfinished_work() const;
+  std::optional<ControllerStatus> get_controller_status() const { return controllers_.get_status(); }
 
  private:
-  struct PendingUpdate {
-    TopologyUpdate update;
-    bool is_of_controller = false;
-    bool abandons_write = false;
-    SendHandle send;
-  };
-
   void run_iteration();
-  void run_controller();
+  void issue_command();
+  // Returns an empty function if the command refuses to start.
   TopologyUpdate::Change draw_command();
-  void start_update(TopologyUpdate::Change change, bool is_of_controller);
-  // Returns true once the update has ended.
-  bool advance_update(PendingUpdate& pending);
+  bool can_split_shard(ShardId parent) const;
 
   SimulatedCluster& cluster_;
   Environment& environment_;
   const TaskGroup tasks_;
+  SimulatedUpdates updates_{cluster_};
+  SimulatedControllers controllers_{cluster_, updates_};
   bool is_issuing_commands_ = true;
-  std::list<PendingUpdate> updates_;
-  uint64_t update_count_ = 0;
-  AbsenceTracker absences_{kRepairDelay};
-  NodeId controller_node_ = kNoNode;
-  std::optional<Controller> controller_;
-  Time next_controller_time_;
-  // The start of the controller's last completed update, and of its current one.
-  Time read_time_;
-  Time pending_read_time_;
-  Time last_command_time_;
+  // The share of the commands that are splits.
+  const double split_probability_;
+  size_t pending_command_count_ = 0;
+  TopologyUpdate::Change last_command_;
 };
 
 }  // namespace tideline::sim

@@ -12,16 +12,9 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kIdleInterval = std::chrono::seconds(1);
-// While copies move, so that the next move follows soon.
-constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
-// A new controller first waits for the reports of all nodes.
-constexpr Duration kStartDelay = 5 * kIdleInterval / 2;
-// The controller's node reads the stored topology this often while shard 0 has writes.
-constexpr Duration kReadInterval = std::chrono::seconds(1);
 // These two also bound how long the destructor waits.
 constexpr Duration kSampleTimeout = std::chrono::seconds(1);
-constexpr Duration kChangeTimeout = std::chrono::seconds(3);
+constexpr Duration kChangeTimeout = ControllerHost::kUpdateTimeout;
 
 // A process that uses this part of its cores delays its own threads, which moves to other nodes would not
 // end.
@@ -35,33 +28,10 @@ struct ReportMessage {
   TIDELINE_FIELDS(sender, receiver, report)
 };
 
-bool has_pending_step(const Topology& topology) {
-  return std::ranges::any_of(topology.shards, &Topology::Shard::is_moving) ||
-         std::ranges::any_of(topology.nodes, [](const Topology::Node& node) {
-           return node.is_active() && node.is_draining && !node.is_drained;
-         });
-}
-
 // The controller compares the delay only within a site.
 bool needs_wake_delay(const Topology& topology, NodeId node) {
   return topology.cluster_version >= kVersion6 &&
          std::ranges::count(topology.nodes, topology.nodes[node].site, &Topology::Node::site) > 1;
-}
-
-// No node counts as absent while `own_node` has no link to another site, since the fault is then its own.
-std::vector<bool> list_absent_nodes(const Topology& topology, NodeId own_node,
-                                    const std::vector<LinkState>& links,
-                                    const std::vector<LinkState>& previous_links) {
-  std::vector<bool> is_absent(topology.nodes.size());
-  bool has_remote_link = false;
-  for (NodeId node = 0; node < std::min(links.size(), is_absent.size()); ++node) {
-    if (node == own_node || !topology.nodes[node].is_active()) continue;
-    const bool has_restarted = node < previous_links.size() && previous_links[node].process_count > 0 &&
-                               links[node].process_count > previous_links[node].process_count;
-    is_absent[node] = has_restarted || (!links[node].is_connected && links[node].relay == kNoNode);
-    has_remote_link |= links[node].is_connected && topology.nodes[node].site != topology.nodes[own_node].site;
-  }
-  return has_remote_link ? is_absent : std::vector<bool>(is_absent.size());
 }
 
 }  // namespace
@@ -73,14 +43,12 @@ ControllerThread::ControllerThread(const NodeMonitor& monitor, TopologyChanger& 
       authorizer_(authorizer),
       node_(runtime_.get_options().node),
       reporter_(monitor),
-      absences_(runtime_.get_config().controller.repair_delay),
+      host_(runtime_.get_config().controller, node_),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
 
 std::optional<ControllerStatus> ControllerThread::get_status(const Topology& topology) const {
   const std::lock_guard lock(mutex_);
-  const Time now = read_monotonic_clock();
-  if (!controller_ || now < controller_start_time_ + kStartDelay) return std::nullopt;
-  return controller_->get_status(topology, now);
+  return host_.get_status(topology, read_monotonic_clock());
 }
 
 void ControllerThread::run_loop(const std::stop_token& stop_token) {
@@ -88,8 +56,7 @@ void ControllerThread::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     if (runtime_.get_state() == NodeState::kServing)
       run_iteration(*runtime_.get_topology_cache().get_applied_topology());
-    const Duration interval =
-        has_pending_step(*runtime_.get_current_topology()) ? kBusyInterval : kIdleInterval;
+    const Duration interval = ControllerHost::get_iteration_interval(*runtime_.get_current_topology());
     wait_until(read_monotonic_clock() + interval, stop_token);
   }
 }
@@ -127,8 +94,8 @@ void ControllerThread::run_iteration(const Topology& topology) {
   }
   if (const std::optional<ControllerStep> step =
           run_controller(topology, controller_node, links, std::move(report))) {
-    store_step(topology, *step);
-  } else if (controller_node == node_) {
+    store_step(*step);
+  } else {
     read_topology_if_due((*workers)[runtime_.get_worker_index(0)]);
   }
   if (controller_node != kNoNode) store_grant_requirement(topology);
@@ -147,14 +114,15 @@ void ControllerThread::store_grant_requirement(const Topology& topology) {
 void ControllerThread::read_topology_if_due(const WorkerStatus& worker) {
   const auto replica = std::ranges::find(worker.replicas, ShardId(0), &ReplicaStatus::shard);
   if (replica == worker.replicas.end()) return;
-  // A read logs an epoch, for which an idle shard may have no disk space.
-  const std::pair position(replica->term, replica->applied_row_count);
+  const ControllerHost::WritePosition position(replica->term, replica->applied_row_count);
   const Time now = read_monotonic_clock();
-  if (position == read_position_ || now < next_read_time_) return;
-  next_read_time_ = now + kReadInterval;
+  std::unique_lock lock(mutex_);
+  if (!host_.begin_topology_read(position, now)) return;
+  lock.unlock();
   const absl::Status status = changer_.read_stored_topology(now + kChangeTimeout);
   log_failure(status);
-  if (status.ok()) read_position_ = position;
+  lock.lock();
+  if (status.ok()) host_.record_topology_read(position);
 }
 
 std::optional<ControllerStep> ControllerThread::run_controller(const Topology& topology,
@@ -163,20 +131,10 @@ std::optional<ControllerStep> ControllerThread::run_controller(const Topology& t
                                                                LoadReport own_report) {
   const std::lock_guard lock(mutex_);
   const Time now = read_monotonic_clock();
-  absences_.record_sample(list_absent_nodes(topology, node_, links, previous_links_), now);
-  previous_links_ = links;
-  if (controller_node != node_) {
-    controller_.reset();
-  } else if (!controller_) {
-    controller_.emplace(runtime_.get_config().controller, absences_);
-    controller_start_time_ = now;
-  }
+  host_.record_links(topology, controller_node, links, now);
   receive_reports(now);
-  if (!controller_) return std::nullopt;
-  controller_->record_report(node_, std::move(own_report), now);
-  if (now < controller_start_time_ + kStartDelay) return std::nullopt;
-  ControllerStep step = controller_->plan_step(topology, now);
-  return step.changes.empty() ? std::nullopt : std::optional(std::move(step));
+  host_.record_report(node_, std::move(own_report), now);
+  return host_.plan_step(topology, now);
 }
 
 void ControllerThread::receive_reports(Time now) {
@@ -186,20 +144,15 @@ void ControllerThread::receive_reports(Time now) {
     if (!decode(bytes, message) || message.sender >= kMaxNodeCount) continue;
     if (message.receiver != node_) {
       exchange.send_load_report(message.receiver, bytes);
-    } else if (controller_) {
-      controller_->record_report(message.sender, std::move(message.report), now);
+    } else {
+      host_.record_report(message.sender, std::move(message.report), now);
     }
   }
 }
 
-void ControllerThread::store_step(const Topology& topology, const ControllerStep& step) {
-  // After a conflict the changer adopts the later version, from which the next step is planned.
-  const auto apply_step = [&](Topology& latest) {
-    if (latest.version != topology.version) return absl::AbortedError("the topology has changed");
-    latest = step.topology;
-    return absl::OkStatus();
-  };
-  const absl::Status status = changer_.change_topology(apply_step, read_monotonic_clock() + kChangeTimeout);
+void ControllerThread::store_step(const ControllerStep& step) {
+  const absl::Status status =
+      changer_.change_topology(make_step_change(step), read_monotonic_clock() + kChangeTimeout);
   log_failure(status);
   if (!status.ok()) return;
   for (const std::string& change : step.changes) log_event("placement changed", {{"change", change}});

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "config/machine_limits.h"
-#include "controller/controller.h"
+#include "controller/controller_host.h"
 #include "controller/wake_delay_meter.h"
 #include "server/topology/load_reporter.h"
 #include "server/topology/topology_changer.h"
@@ -34,7 +34,7 @@ class ControllerThread {
                                                const std::vector<LinkState>& links, LoadReport own_report);
   // Records the reports for this node, and relays the others.
   void receive_reports(Time now);
-  void store_step(const Topology& topology, const ControllerStep& step);
+  void store_step(const ControllerStep& step);
   // Adopts a change whose caller got no answer. `worker` has the replica of shard 0.
   void read_topology_if_due(const WorkerStatus& worker);
   // Sets Topology::requires_grants if this node requires grants and the cluster version has that field.
@@ -50,19 +50,12 @@ class ControllerThread {
   const int core_count_ = count_cores();
   WakeDelayMeter wake_delay_;
   bool is_saturated_ = false;
-  // The links at the last iteration.
-  std::vector<LinkState> previous_links_;
-  Time next_read_time_ = Time::min();
-  // The term of shard 0 and its ReplicaStatus::applied_row_count, before the last successful read.
-  std::pair<Term, uint64_t> read_position_;
   absl::Status last_status_;
 
   // Guards the members up to the next blank line.
   mutable std::mutex mutex_;
   std::condition_variable_any stop_condition_;
-  AbsenceTracker absences_;
-  std::optional<Controller> controller_;
-  Time controller_start_time_;
+  ControllerHost host_;
 
   std::jthread thread_;
 };

@@ -24,6 +24,8 @@ class SimulatedProcess final : private SessionHost {
   const NodeMemory& get_memory() const { return *memory_; }
   const OffsetInterval& get_saved_clock_offset() const { return saved_clock_offset_; }
   const Topology& get_topology() const { return topology_; }
+  const std::vector<LinkState>& get_links() const { return links_; }
+  bool is_paused() const { return is_paused_; }
   // Saves the confirmed `topology` and then applies it, unless the node has that version or a later one.
   void adopt_topology(const Topology& topology);
   void set_suspended(bool is_paused, bool is_disk_stalled);
