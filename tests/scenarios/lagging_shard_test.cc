@@ -53,6 +53,36 @@ TEST_P(WideReadsBesideLag, AreConfirmedAndDelayNoOtherShard) {
   EXPECT_LT(get_max_latency(healthy_credits).count(), Duration(1s + 100ms).count());
 }
 
+// The parameter is the site of the wide write's client. Frankfurt lags too if that is at Tokyo.
+class WideWritesBesideLag : public Scenario, public testing::WithParamInterface<NodeId> {};
+INSTANTIATE_TEST_SUITE_P(Sites, WideWritesBesideLag, testing::Values(kVirginia, kTokyo));
+
+TEST_P(WideWritesBesideLag, LockNoOtherShardWhileTheyWaitForIt) {
+  std::vector<NodeId> lagging_nodes{kTokyo};
+  if (GetParam() == kTokyo) lagging_nodes.push_back(kFrankfurt);
+  add_link_fault({.senders = lagging_nodes, .lane = Lane::kReplication, .delay = 2s});
+  run_for(3s);
+  const Operations payout{make_debit(tokyo_wallet_, 1), make_add(frankfurt_wallet_, 1),
+                          make_add(virginia_wallet_, 1), make_add(oregon_wallet_, 1),
+                          make_add(singapore_wallet_, 1)};
+  const Operations report{make_get(virginia_wallet_), make_get(oregon_wallet_), make_get(singapore_wallet_),
+                          make_stamped_put(tokyo_wallet_.with_item("report/"), 1)};
+  const std::array healthy_wallets{std::pair(kVirginia, virginia_wallet_), std::pair(kOregon, oregon_wallet_),
+                                   std::pair(kSingapore, singapore_wallet_)};
+  for (const Operations& write : {payout, report}) {
+    std::vector<SendHandle> writes;
+    const std::vector<SendHandle> others = run_sends(50, 100ms, [&](int index) {
+      if (index % 10 == 0) writes.push_back(submit_transaction(GetParam(), write));
+      const auto& [site, wallet] = healthy_wallets[index % healthy_wallets.size()];
+      return submit_transaction(site, {write[0].is_write() ? make_get(wallet) : make_add(wallet, 1)});
+    });
+    EXPECT_THAT(await_answers(writes), Each(StartsWith("committed")));
+    EXPECT_THAT(await_answers(others), Each(StartsWith("committed")));
+    EXPECT_LT(get_max_latency(others).count(), Duration(1s).count());
+    run_for(3s);
+  }
+}
+
 TEST_F(LaggingShard, RetryOfAnEarlierWideReadMovesToIt) {
   // The late decision of this transfer aborts the read's attempts until Tokyo lags.
   add_link_fault(

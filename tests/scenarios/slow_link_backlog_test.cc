@@ -66,5 +66,35 @@ TEST_F(SlowLinkBacklog, CatchUpInANewTermDeposesNoLeader) {
   EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})), "committed");
 }
 
+// The parameters are the number of small epochs that precede the large one, and an extra delay of the link in
+// milliseconds, which shifts the acknowledgements against the heartbeats.
+class SlowCatchUp : public SlowLinkBacklog, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override { spec.disk.truncation_rate = 0; }
+};
+
+TEST_P(SlowCatchUp, LaterEpochsDoNotKeepOvertakingTheLastMissedOne) {
+  get_node(kOregon).crash_process();
+  const auto [small_epoch_count, delay_ms] = GetParam();
+  run_for(small_epoch_count * 100ms);
+  ASSERT_EQ(await_answer(submit_large_put()), "committed");
+  run_for(1s);
+  add_link_fault(
+      {.senders = {kVirginia}, .receivers = {kOregon}, .delay = delay_ms * 1ms, .bytes_per_second = 200'000});
+  int copy_count = 0;
+  cluster_->get_observers().on_frame = [&](NodeId /*sender*/, NodeId receiver, std::string_view frame,
+                                           std::string_view /*packet*/) {
+    copy_count += receiver == kOregon && frame.size() >= 1'000'000;
+  };
+  get_node(kOregon).start_process();
+  run_for(40s);
+  cluster_->get_observers().on_frame = nullptr;
+  EXPECT_THAT(copy_count, testing::AnyOf(1, 2));
+  EXPECT_GE(get_status(kOregon, kVirginia).last_index + 5, get_leader_status(kVirginia).last_index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timings, SlowCatchUp,
+                         testing::Combine(testing::Values(0, 20), testing::Values(0, 60)));
+
 }  // namespace
 }  // namespace tideline::sim

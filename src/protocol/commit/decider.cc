@@ -61,7 +61,8 @@ Decider::PendingAttempt* Decider::find_or_create_attempt(const Attempt& attempt)
 }
 
 void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
-                                const ExpectedVoters& voters, Reservation reservation) {
+                                const ExpectedVoters& voters, Reservation reservation,
+                                DeferredRequests deferred_requests) {
   const PieceContent& content = piece.content;
   std::string operations;
   for (const PieceOperation& operation : content.operations)
@@ -75,6 +76,11 @@ void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool
   const std::string fields = encode(request);
   const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));
   TIDELINE_CHECK(is_valid);
+  if (deferred_requests.empty()) return;
+  if (PendingAttempt* pending = attempts_.find_object(attempt.id)) {
+    pending->deferred_requests = std::move(deferred_requests);
+    advance_attempt(*pending);
+  }
 }
 
 bool Decider::add_piece(const DecideRequest& request, std::string_view fields, Reservation reservation) {
@@ -172,10 +178,20 @@ void Decider::on_route_change(NodeId node) {
   incomplete_.splice(incomplete_.begin(), affected);
 }
 
+void Decider::send_deferred_requests(PendingAttempt& pending) {
+  for (const auto& [shard, fields] : std::exchange(pending.deferred_requests, {}))
+    context_.router.forward_message({get_message_type<PrepareRequest>(), shard}, fields);
+  restart_deadline(pending);
+}
+
 void Decider::advance_attempt(PendingAttempt& pending) {
   if (awaits_failed_leader(pending)) return abort_attempt(pending, Cause::kLeaderChanged);
-  pending.charge.set_bytes(pending.tally.get_result_bytes() +
-                           (pending.piece == nullptr ? 0 : pending.piece->get_fields().size()));
+  if (!pending.deferred_requests.empty() &&
+      pending.tally.get_vote_count() + pending.deferred_requests.size() >= pending.attempt.vote_count)
+    send_deferred_requests(pending);
+  size_t byte_count = pending.piece == nullptr ? 0 : pending.piece->get_fields().size();
+  for (const auto& [shard, fields] : pending.deferred_requests) byte_count += fields.size();
+  pending.charge.set_bytes(pending.tally.get_result_bytes() + byte_count);
   if (pending.piece == nullptr || pending.tally.get_vote_count() != pending.attempt.vote_count) return;
   if (pending.tally.has_passed() && is_hot_read_modify_write(*pending.piece)) {
     await_votes(pending);
@@ -385,6 +401,10 @@ void Decider::handle_timeout(PendingAttempt& pending) {
       });
   if (!awaits_lagging_shard || std::exchange(pending.has_extended_deadline, true))
     return abort_attempt(pending, Cause::kVoteTimeout);
+  restart_deadline(pending);
+}
+
+void Decider::restart_deadline(PendingAttempt& pending) {
   pending.deadline = context_.get_attempt_deadline(pending.attempt.id.origin);
   pending.ListHook<PendingAttempt>::unlink();
   incomplete_.push_back(pending);

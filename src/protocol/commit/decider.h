@@ -19,6 +19,9 @@ namespace tideline {
 
 class Decider {
  public:
+  // Encoded PrepareRequests, with the shards that they are for.
+  using DeferredRequests = std::vector<std::pair<ShardId, std::string>>;
+
   // The open epoch of `builder` is the first of its term.
   Decider(const CommitContext& context, EpochBuilder& builder, Executor& executor, Admission& admission,
           OpenAttempts& open_attempts, RetainedCommits& retained_commits)
@@ -35,8 +38,10 @@ class Decider {
     return add_piece(request, fields, {});
   }
   // This shard is also the origin, so `piece` runs again after the votes. `reservation` lasts until then.
+  // `deferred_requests` are sent once all other participants have voted.
   void start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
-                         const ExpectedVoters& voters, Reservation reservation);
+                         const ExpectedVoters& voters, Reservation reservation,
+                         DeferredRequests deferred_requests);
   // Aborts the attempts whose piece or votes a failed leader may have lost.
   void on_new_term();
   // Shortens the deadlines of the attempts whose piece or votes come from `node`.
@@ -65,6 +70,7 @@ class Decider {
     bool has_extended_deadline = false;
     Cause refusal = Cause::kNone;
     ExpectedVoters other_voters;
+    DeferredRequests deferred_requests;
     VoteTally tally;
     DependencyVector colocated_dependencies;
   };
@@ -81,6 +87,8 @@ class Decider {
   PendingAttempt* find_or_create_attempt(const Attempt& attempt);
   void add_vote(PendingAttempt& pending, const Vote& vote);
   bool awaits_failed_leader(const PendingAttempt& pending) const;
+  void restart_deadline(PendingAttempt& pending);
+  void send_deferred_requests(PendingAttempt& pending);
   void handle_timeout(PendingAttempt& pending);
   void advance_attempt(PendingAttempt& pending);
   bool is_hot_read_modify_write(const Piece& piece) const;

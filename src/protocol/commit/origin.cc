@@ -54,6 +54,8 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   TransactionSplit split;
   SendProgress progress;
   ShardId decider = 0;
+  // This shard decides, and the shards without a long lag get their pieces after the others have voted.
+  bool awaits_lagging_votes = false;
   // As in PrepareRequest.
   uint32_t decider_access_rate = 0;
   // To the leader of a remote piece.
@@ -198,11 +200,37 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
     }
   }
   piece.decider_access_rate = std::get<DeciderRank>(best_rank).access_rate;
+  piece.awaits_lagging_votes = may_decide && would_spread_lag(piece);
+  if (piece.awaits_lagging_votes) piece.decider = shard_;
   plan.may_withhold_messages = piece.split.is_write || has_mixed_participants(piece);
   plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay(plan.may_withhold_messages);
   plan.takes_locks = piece.decider != shard_;
   plan.is_preliminary = !plan.takes_locks;
   plan.is_cross_shard_read = !piece.split.is_write;
+}
+
+bool Origin::would_spread_lag(const OriginPiece& piece) const {
+  const ClusterView& cluster_view = context_.cluster_view;
+  if (!cluster_view.has_lagging_shard() || !piece.split.is_write ||
+      !cluster_view.can_decide(shard_, context_.clock.now))
+    return false;
+  const auto has_participant = [&](bool is_lagging) {
+    return std::ranges::any_of(piece.split.remote_pieces, [&](const RemotePiece& remote) {
+      return remote.shard != piece.decider && has_much_longer_lag(remote.shard) == is_lagging;
+    });
+  };
+  // The locks of this shard alone cost less than stopping the chain of a hot key for a round trip.
+  const bool would_lock_origin = piece.decider != shard_ && !has_much_longer_lag(piece.decider) &&
+                                 piece.decider_access_rate < kChainAccessRate;
+  return has_participant(true) && (has_participant(false) || would_lock_origin);
+}
+
+// A short lag costs less than another round trip.
+bool Origin::has_much_longer_lag(ShardId shard) const {
+  const ClusterView& cluster_view = context_.cluster_view;
+  return cluster_view.get_lag_ms(shard) / 2 > cluster_view.get_lag_ms(shard_) &&
+         std::chrono::milliseconds(cluster_view.get_lag_ms(shard)) >
+             2 * cluster_view.get_max_normal_round_trip();
 }
 
 bool Origin::has_similar_lag(ShardId shard) const {
@@ -227,18 +255,14 @@ bool Origin::lacks_disk_space(const OriginPiece& piece) const {
 }
 
 bool Origin::has_better_origin(const OriginPiece& piece) const {
-  const ClusterView& cluster_view = context_.cluster_view;
-  if (!cluster_view.has_lagging_shard() || piece.split.remote_pieces.size() < 2 ||
+  if (!context_.cluster_view.has_lagging_shard() || piece.split.remote_pieces.size() < 2 ||
       piece.progress.has_provisional_answer || !context_.options.scheduling.nearest_origin)
     return false;
   Submit submit;
   Transaction transaction;
   if (!decode(piece.get_fields(), submit) || !decode(submit.transaction, transaction)) return false;
   const std::optional<ShardId> shard = find_lagging_origin(context_, transaction.operations);
-  // A short lag costs less than another start.
-  return shard.has_value() && cluster_view.get_lag_ms(*shard) / 2 > cluster_view.get_lag_ms(shard_) &&
-         std::chrono::milliseconds(cluster_view.get_lag_ms(*shard)) >
-             2 * cluster_view.get_max_normal_round_trip();
+  return shard.has_value() && has_much_longer_lag(*shard);
 }
 
 void Origin::execute_piece(OriginPiece& piece, Evaluation& evaluation) {
@@ -422,10 +446,19 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
       other_voters.push_back({remote.shard, context_.cluster_view.get_leader(remote.shard).status.term});
   }
   if (decides) {
+    const auto is_deferred = [&](const RemotePiece& remote) {
+      return piece.awaits_lagging_votes && !has_much_longer_lag(remote.shard);
+    };
+    Decider::DeferredRequests deferred_requests;
+    for (const RemotePiece& remote : split.remote_pieces) {
+      if (is_deferred(remote))
+        deferred_requests.emplace_back(remote.shard, encode(make_prepare_request(remote)));
+    }
     decider_.start_own_attempt(attempt, piece, split.discards_rejection, other_voters,
-                               std::move(piece.reservation));
-    for (const RemotePiece& remote : split.remote_pieces)
-      context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
+                               std::move(piece.reservation), std::move(deferred_requests));
+    for (const RemotePiece& remote : split.remote_pieces) {
+      if (!is_deferred(remote)) context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
+    }
     return;
   }
   DecideRequest request{.attempt = attempt,
@@ -436,8 +469,8 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
       request.piece = remote.make_request(piece.lock_plan);
-    } else if (attempt.is_read_only && has_similar_lag(remote.shard)) {
-      // It waits for its locks about as long as this shard withholds the requests of the punctual shards.
+    } else if (has_similar_lag(remote.shard)) {
+      // It takes about as long to vote as this shard withholds the requests of the punctual shards.
       context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     } else {
       participant_.send_after_prepare(prepared, remote.shard, make_prepare_request(remote));

@@ -38,6 +38,11 @@ class Origin {
   Duration get_batch_period(const OriginPiece& piece) const;
   // Sets the decider of `piece`, which is this shard only if `may_decide`, and the piece's lock plan.
   void choose_decider(OriginPiece& piece, bool may_decide) const;
+  // True if, with the chosen decider, punctual shards would hold their locks while a lagging one withholds
+  // its vote.
+  bool would_spread_lag(const OriginPiece& piece) const;
+  // True if `shard` lags by over twice as much as this one, and by over two round trips.
+  bool has_much_longer_lag(ShardId shard) const;
   // True if `shard` lags by over half as much as this one.
   bool has_similar_lag(ShardId shard) const;
   // True if some of the remote participants have a similar lag, and others do not.

@@ -80,6 +80,7 @@ void FollowerLink::start_catch_up() {
   mode_ = Mode::kCatchingUp;
   catch_up_window_bytes_ = kInitialCatchUpWindowBytes;
   tolerated_queue_delay_ = Duration(0);
+  has_queue_delay_ = false;
 }
 
 void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
@@ -93,7 +94,8 @@ void FollowerLink::advance_catch_up(size_t acknowledged_bytes) {
       queue_delay < (is_home ? kHomeTargetQueueDelay : kTargetQueueDelay)
           ? window_bytes + acknowledged_bytes
           : std::max(window_bytes - std::min(window_bytes, acknowledged_bytes) / 2, kMinCatchUpWindowBytes);
-  if (next_index_ <= replica_.log.get_last_index()) return;
+  has_queue_delay_ |= acknowledged_bytes > 0 || in_flight_.empty();
+  if (next_index_ <= replica_.log.get_last_index() || !has_queue_delay_) return;
   tolerated_queue_delay_ =
       std::min(tolerated_queue_delay_ + kToleratedQueueDelayStep, kMaxToleratedQueueDelay);
   if (queue_delay > tolerated_queue_delay_) return;

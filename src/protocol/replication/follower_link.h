@@ -103,6 +103,8 @@ class FollowerLink {
   size_t catch_up_window_bytes_ = 0;
   // The longest queue delay with which kCatchingUp may end.
   Duration tolerated_queue_delay_{0};
+  // False until the first acknowledgement of a catch-up, before which the queue delay is unknown.
+  bool has_queue_delay_ = false;
   Time flush_end_time_;
 
   FollowerStatus status_;
