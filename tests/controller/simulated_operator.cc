@@ -16,6 +16,18 @@ constexpr size_t kMaxPendingCommandCount = 4;
 // Every shard makes the simulation slower.
 constexpr size_t kMaxSplitCount = 3;
 
+// Permits all sites but `omitted_site` for the shards of `home_site`.
+TopologyUpdate::Change make_permission_change(const Topology& known, SiteId home_site,
+                                              std::optional<SiteId> omitted_site) {
+  std::vector<std::string> names;
+  for (SiteId site = 0; site < known.sites.size(); ++site) {
+    if (site != omitted_site) names.push_back(known.sites[site].name);
+  }
+  return [names, home = known.sites[home_site].name](Topology& topology) {
+    return permit_sites(topology, {{home, names}});
+  };
+}
+
 }  // namespace
 
 SimulatedOperator::SimulatedOperator(SimulatedCluster& cluster)
@@ -48,24 +60,39 @@ std::string SimulatedOperator::find_unfinished_work() const {
 
 void SimulatedOperator::run_iteration() {
   if (is_issuing_commands_ && pending_command_count_ < kMaxPendingCommandCount &&
-      environment_.random.draw_bool(0.15))
-    issue_command();
+      environment_.random.draw_bool(0.15)) {
+    if (!last_command_ || environment_.random.draw_bool(0.9)) last_command_ = draw_command();
+    issue_command(last_command_);
+  }
   controllers_.run_iterations();
   updates_.advance_updates();
   environment_.scheduler.schedule_task(tasks_, kIterationInterval, [this] { run_iteration(); });
 }
 
-void SimulatedOperator::issue_command() {
+void SimulatedOperator::issue_command(TopologyUpdate::Change command) {
+  if (!command) return;
   Random& random = environment_.random;
-  if (!last_command_ || random.draw_bool(0.9)) last_command_ = draw_command();
-  if (!last_command_) return;
   ++pending_command_count_;
   updates_.start_update(
       {.gateway = static_cast<NodeId>(random.draw_index(cluster_.get_confirmed_topology().nodes.size())),
-       .change = last_command_,
+       .change = std::move(command),
        .timeout = kCommandTimeout,
        .abandons_write = random.draw_bool(0.2),
-       .on_result = [this](const absl::Status& /*status*/) { --pending_command_count_; }});
+       .on_result = [this](const absl::Status& status) {
+         --pending_command_count_;
+         if (status.ok() && is_issuing_commands_ && environment_.random.draw_bool(0.5))
+           forbid_outgoing_site();
+       }});
+}
+
+void SimulatedOperator::forbid_outgoing_site() {
+  const Topology& known = cluster_.get_confirmed_topology();
+  for (const Topology::Shard& shard : known.shards) {
+    if (!shard.is_moving()) continue;
+    const SiteId site = known.nodes[shard.outgoing_nodes.front()].site;
+    if (std::ranges::none_of(shard.replicas, [&](NodeId node) { return known.nodes[node].site == site; }))
+      return issue_command(make_permission_change(known, shard.home_site, site));
+  }
 }
 
 bool SimulatedOperator::can_split_shard(ShardId parent) const {
@@ -102,13 +129,10 @@ TopologyUpdate::Change SimulatedOperator::draw_command() {
   if (choice == 1) return [node](Topology& topology) { return drain_node(topology, node); };
   if (choice == 2) return [node](Topology& topology) { return cancel_drain(topology, node); };
   if (choice == 3) {
-    std::vector<std::string> names;
-    for (const Topology::Site& site : known.sites) names.push_back(site.name);
-    if (names.size() > kReplicaCount && random.draw_bool(0.7))
-      std::erase(names, random.draw_element(known.sites).name);
-    return [names, home = known.sites[known.shards[shard].home_site].name](Topology& topology) {
-      return permit_sites(topology, {{home, names}});
-    };
+    const bool omits_site = known.sites.size() > kReplicaCount && random.draw_bool(0.7);
+    return make_permission_change(
+        known, known.shards[shard].home_site,
+        omits_site ? std::optional<SiteId>(random.draw_index(known.sites.size())) : std::nullopt);
   }
   if (const size_t id = known.nodes.size(); choice == 4 && id < cluster_.get_topology().nodes.size()) {
     return [id, entry = cluster_.get_topology().nodes[id]](Topology& topology) {

@@ -25,7 +25,9 @@ class SimulatedOperator {
 
  private:
   void run_iteration();
-  void issue_command();
+  void issue_command(TopologyUpdate::Change command);
+  // Forbids the site that a copy is leaving, without waiting for its move.
+  void forbid_outgoing_site();
   // Returns an empty function if the command refuses to start.
   TopologyUpdate::Change draw_command();
   bool can_split_shard(ShardId parent) const;
