@@ -167,6 +167,25 @@ TEST(AssemblerTest, ResolvesTheClocksAfterASplitOnceItHasTheChild) {
   EXPECT_EQ(assembler.take_step().resolved_clock, 35);
 }
 
+// If each step visited the waiting transactions, this would take 10^11 visits, and exceed the suite's timeout.
+TEST(AssemblerTest, TheWorkForAStepDoesNotGrowWithTheBacklog) {
+  constexpr uint64_t kCount = 300'000;
+  Assembler assembler(2);
+  ShardUpdate update{.resolved_clock = UINT64_MAX};
+  for (uint64_t clock = 1; clock <= 2 * kCount; ++clock)
+    update.parts.push_back({{{.clock = clock * 100}, 1, "", "change"}, ShardList(clock % 2, 1)});
+  assembler.add_update(0, std::move(update));
+  ASSERT_EQ(assembler.take_step().whole.size(), kCount);
+  for (uint64_t clock = 2; clock <= 2 * kCount; clock += 2) {
+    assembler.add_update(1, {.resolved_clock = clock * 100});
+    const FeedStep step = assembler.take_step();
+    ASSERT_EQ(step.whole.size(), 1);
+    ASSERT_EQ(step.ordered.size(), 2);
+    ASSERT_EQ(step.ordered.front().get_stamp().clock, (clock - 1) * 100);
+  }
+  EXPECT_EQ(assembler.get_memory_bytes(), 0);
+}
+
 TEST_F(FeedTest, WaitsForTheDeciderAndForEveryRecordOfAParticipant) {
   add_writes(1, make_commit(20), {make_add("c", 2)}, /*is_resolved=*/false);
   add_writes(1, make_commit(20), {make_add("b", 3)}, /*is_resolved=*/false);
@@ -276,6 +295,28 @@ TEST_F(FeedTest, EachChangeAndEachTransactionHasOneOwner) {
   EXPECT_EQ(primary_count, 60);
   EXPECT_EQ(owned_change_count, 120);
   EXPECT_THAT(owners, testing::Each(testing::Pair(testing::StartsWith("p"), testing::SizeIs(1))));
+}
+
+TEST(BatchBuilderTest, ThePartitionMaskHidesNoChangeFromItsConsumer) {
+  for (const uint32_t consumer_count : {1, 3, 24, 64, 100, 4096}) {
+    for (uint32_t index = 0; index < consumer_count; ++index) {
+      const auto get_first_hash = [&](uint64_t share) {
+        return ((share << 32) + consumer_count - 1) / consumer_count;
+      };
+      FeedStep step{.resolved_clock = 1};
+      for (const uint64_t hash : {get_first_hash(index), get_first_hash(index + 1) - 1})
+        step.ordered.emplace_back(Stamp{.clock = 1}, uint64_t{1} << select_share(hash, kMaskShareCount), "",
+                                  encode(Change{.partition_hash = hash}));
+      v1::FeedRequest request;
+      request.set_consumer_index(index);
+      request.set_consumer_count(consumer_count);
+      int transaction_count = 0;
+      BatchBuilder(request, nullptr, TokenCodec("cluster"), 0, UINT64_MAX, [&](const v1::FeedBatch& batch) {
+        transaction_count += batch.transactions_size();
+      }).add_step(step, /*is_ordered=*/true);
+      ASSERT_EQ(transaction_count, 2) << index << " of " << consumer_count;
+    }
+  }
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ std::invoke_result_t<Request> ArchiveReader::run_request(size_t response_bytes, 
     throw UnavailableError("the stream has ended");
   const absl::Cleanup release_weight = [&] { shared_.request_semaphore.release_weight(weight); };
   auto response = request();
-  has_progress_ = true;
+  ++progress_;
   return response;
 }
 
@@ -31,7 +31,7 @@ std::vector<BaseName> ArchiveReader::list_bases(ShardId shard) {
 std::shared_ptr<const LogObject> ArchiveReader::read_log(const LogName& name) {
   std::shared_ptr<const LogObject> log = shared_.cache.read_log(
       name, [&] { return run_request(name.size, [&] { return shared_.archive.read_log(name); }); });
-  has_progress_ = true;
+  ++progress_;
   return log;
 }
 

@@ -28,8 +28,8 @@ class ArchiveReader {
   std::vector<BaseName> list_bases(ShardId shard);
   std::shared_ptr<const LogObject> read_log(const LogName& name);
 
-  // Returns true if a request has succeeded since the last call.
-  bool take_progress() { return has_progress_.exchange(false); }
+  // Counts the requests that have succeeded.
+  uint64_t get_progress() const { return progress_; }
   // Makes the requests that have not been sent throw UnavailableError.
   void cancel_requests() { stop_source_.request_stop(); }
 
@@ -39,7 +39,7 @@ class ArchiveReader {
 
   SharedArchive& shared_;
   std::stop_source stop_source_;
-  std::atomic<bool> has_progress_ = false;
+  std::atomic<uint64_t> progress_ = 0;
 };
 
 }  // namespace tideline::archive

@@ -10,6 +10,15 @@ void Assembler::add_update(ShardId shard, ShardUpdate update) {
   for (const auto& [child, clock] : update.split_clocks) {
     if (child >= resolved_clocks_.size()) missing_split_clocks_[child] = clock;
   }
+  // A participant that only read has no part.
+  for (StampQueue& stamps = waiting_stamps_[shard];
+       !stamps.empty() && std::get<0>(stamps.top()) <= update.resolved_clock; stamps.pop()) {
+    const auto bucket = buckets_.find(std::get<0>(stamps.top()) / kBucketClockCount);
+    if (bucket == buckets_.end()) continue;
+    PartialTable& partials = bucket->second.partial_transactions;
+    if (const auto entry = partials.find(stamps.top()); entry != partials.end())
+      review_partial(bucket->second, entry);
+  }
 }
 
 void Assembler::add_shard() {
@@ -18,75 +27,76 @@ void Assembler::add_shard() {
 }
 
 void Assembler::add_part(ShardId shard, TransactionPart part) {
-  const Stamp stamp = part.transaction.stamp;
+  const Stamp stamp = part.transaction.get_stamp();
+  Bucket& bucket = buckets_[stamp.clock / kBucketClockCount];
   if (shard == stamp.decider && part.participants.empty())
-    return complete_transaction(std::move(part.transaction));
+    return complete_transaction(bucket, std::move(part.transaction));
 
-  const auto [entry, is_new] = partial_transactions_.try_emplace(make_stamp_key(stamp));
+  const auto [entry, is_new] = bucket.partial_transactions.try_emplace(make_stamp_key(stamp));
   PartialTransaction& partial = entry->second;
-  FeedTransaction& transaction = partial.transaction;
   if (is_new) {
-    transaction = std::move(part.transaction);
+    partial.transaction = std::move(part.transaction);
     partial.expected_shards = {stamp.decider};
   } else {
-    memory_bytes_ -= transaction.get_memory_bytes();
-    transaction.changes += part.transaction.changes;
-    if (transaction.request_id.empty()) transaction.request_id = std::move(part.transaction.request_id);
+    memory_bytes_ -= partial.transaction.get_memory_bytes();
+    partial.transaction.add_part(part.transaction);
   }
+  memory_bytes_ += partial.transaction.get_memory_bytes();
   partial.reported_shards.push_back(shard);
   partial.expected_shards.insert(partial.expected_shards.end(), part.participants.begin(),
                                  part.participants.end());
-  if (is_whole(partial)) {
-    complete_transaction(std::move(transaction));
-    partial_transactions_.erase(entry);
-  } else {
-    memory_bytes_ += transaction.get_memory_bytes();
+  review_partial(bucket, entry);
+}
+
+void Assembler::review_partial(Bucket& bucket, PartialTable::iterator entry) {
+  PartialTransaction& partial = entry->second;
+  const uint64_t clock = partial.transaction.get_stamp().clock;
+  for (const ShardId shard : partial.expected_shards) {
+    const bool has_resolved_clock = shard < resolved_clocks_.size() && resolved_clocks_[shard] >= clock;
+    if (!has_resolved_clock && std::ranges::count(partial.reported_shards, shard) == 0)
+      return waiting_stamps_[shard].push(entry->first);
   }
+  memory_bytes_ -= partial.transaction.get_memory_bytes();
+  complete_transaction(bucket, std::move(partial.transaction));
+  bucket.partial_transactions.erase(entry);
 }
 
-bool Assembler::is_whole(const PartialTransaction& partial) const {
-  return std::ranges::all_of(partial.expected_shards, [&](ShardId shard) {
-    return (shard < resolved_clocks_.size() && resolved_clocks_[shard] >= partial.transaction.stamp.clock) ||
-           std::ranges::count(partial.reported_shards, shard) > 0;
-  });
-}
-
-void Assembler::complete_transaction(FeedTransaction transaction) {
+void Assembler::complete_transaction(Bucket& bucket, FeedTransaction transaction) {
   // It was rolled back, or its guards skipped all writes.
-  if (transaction.changes.empty()) return;
+  if (transaction.get_changes().empty()) return;
   memory_bytes_ += transaction.get_memory_bytes();
-  next_step_.memory_bytes += transaction.get_memory_bytes();
-  const uint64_t clock = transaction.stamp.clock;
-  next_step_.whole.push_back({clock, std::make_shared<const FeedTransaction>(std::move(transaction))});
-  unresolved_transactions_.push_back(next_step_.whole.back());
+  next_step_.whole.push_back(transaction);
+  bucket.whole_transactions.push_back(std::move(transaction));
 }
 
 FeedStep Assembler::take_step() {
-  // A participant that only read has no part.
-  for (auto entry = partial_transactions_.begin(); entry != partial_transactions_.end();) {
-    const auto current_entry = entry++;
-    if (!is_whole(current_entry->second)) continue;
-    memory_bytes_ -= current_entry->second.transaction.get_memory_bytes();
-    complete_transaction(std::move(current_entry->second.transaction));
-    partial_transactions_.erase(current_entry);
-  }
-
   FeedStep step = std::exchange(next_step_, {});
   step.resolved_clock = std::ranges::min(resolved_clocks_);
   for (const auto& [child, clock] : missing_split_clocks_)
     step.resolved_clock = std::min(step.resolved_clock, clock);
-  if (std::exchange(resolved_clock_, step.resolved_clock) == step.resolved_clock) return step;
-  const auto resolved =
-      std::partition(unresolved_transactions_.begin(), unresolved_transactions_.end(),
-                     [&](const SharedTransaction& entry) { return entry.clock > resolved_clock_; });
-  step.ordered.assign(std::move_iterator(resolved), std::move_iterator(unresolved_transactions_.end()));
-  unresolved_transactions_.erase(resolved, unresolved_transactions_.end());
-  std::ranges::sort(step.ordered, [](const SharedTransaction& left, const SharedTransaction& right) {
-    if (left.clock != right.clock) return left.clock < right.clock;
-    return make_stamp_key(left.transaction->stamp) < make_stamp_key(right.transaction->stamp);
-  });
-  for (const SharedTransaction& entry : step.ordered) memory_bytes_ -= entry.transaction->get_memory_bytes();
+  if (std::exchange(resolved_clock_, step.resolved_clock) != step.resolved_clock) take_resolved(step.ordered);
+  for (const FeedTransaction& transaction : step.ordered) step.ordered_bytes += transaction.get_memory_bytes();
+  memory_bytes_ -= step.ordered_bytes;
+  step.unresolved_bytes = memory_bytes_;
+  step.whole.shrink_to_fit();
+  step.ordered.shrink_to_fit();
   return step;
+}
+
+void Assembler::take_resolved(std::vector<FeedTransaction>& ordered) {
+  const auto get_key = [](const FeedTransaction& entry) { return make_stamp_key(entry.get_stamp()); };
+  const auto is_unresolved = [&](const FeedTransaction& entry) {
+    return entry.get_stamp().clock > resolved_clock_;
+  };
+  const uint64_t last_number = resolved_clock_ / kBucketClockCount;
+  for (auto bucket = buckets_.begin(); bucket != buckets_.end() && bucket->first <= last_number; ++bucket) {
+    std::vector<FeedTransaction>& whole = bucket->second.whole_transactions;
+    const auto resolved = std::ranges::partition(whole, is_unresolved);
+    std::ranges::sort(resolved, {}, get_key);
+    ordered.insert(ordered.end(), std::move_iterator(resolved.begin()), std::move_iterator(resolved.end()));
+    whole.erase(resolved.begin(), resolved.end());
+  }
+  buckets_.erase(buckets_.begin(), buckets_.lower_bound(last_number));
 }
 
 }  // namespace tideline::archive

@@ -23,6 +23,14 @@ void encode_change(const Change& change, v1::FeedChange& message) {
   }
 }
 
+// Returns the bits of a partition mask whose shares overlap that of the consumer.
+uint64_t make_consumer_mask(const v1::FeedRequest& request) {
+  const uint64_t consumer_count = std::max(request.consumer_count(), 1U);
+  const uint64_t first_bit = uint64_t{request.consumer_index()} * kMaskShareCount / consumer_count;
+  const uint64_t last_bit = ((uint64_t{request.consumer_index()} + 1) * kMaskShareCount - 1) / consumer_count;
+  return (UINT64_MAX << first_bit) & (UINT64_MAX >> (kMaskShareCount - 1 - last_bit));
+}
+
 }  // namespace
 
 BatchBuilder::BatchBuilder(const v1::FeedRequest& request, const Permissions* permissions,
@@ -37,14 +45,17 @@ BatchBuilder::BatchBuilder(const v1::FeedRequest& request, const Permissions* pe
 
 void BatchBuilder::add_step(const FeedStep& step, bool is_ordered) {
   uint64_t previous_clock = cursor_clock_;
-  for (const auto& [clock, transaction] : is_ordered ? step.ordered : step.whole) {
-    if (clock <= cursor_clock_ || clock > end_clock_) continue;
+  const uint64_t consumer_mask = make_consumer_mask(request_);
+  for (const FeedTransaction& transaction : is_ordered ? step.ordered : step.whole) {
+    const uint64_t clock = transaction.get_stamp().clock;
+    if (clock <= cursor_clock_ || clock > end_clock_ || (transaction.get_partition_mask() & consumer_mask) == 0)
+      continue;
     // A cursor is only a clock, so it cannot separate ordered transactions whose clocks are equal.
     if (batch_bytes_ >= kMaxBatchBytes && (!is_ordered || clock != previous_clock)) {
       if (is_ordered) cursor_clock_ = previous_clock;
       flush_batch();
     }
-    add_transaction(*transaction);
+    add_transaction(transaction);
     previous_clock = clock;
   }
   cursor_clock_ = std::max(cursor_clock_, std::min(step.resolved_clock, end_clock_));
@@ -60,14 +71,12 @@ void BatchBuilder::flush_batch() {
 }
 
 bool BatchBuilder::is_selected(const Change& change) const {
-  // The mapping is part of the interface: consumers keep their partitions across releases.
-  const uint64_t owner = (change.partition_hash & UINT32_MAX) * request_.consumer_count() >> 32;
-  return owner == request_.consumer_index() && change.partition.starts_with(request_.partition_prefix());
+  return select_share(change.partition_hash, request_.consumer_count()) == request_.consumer_index() && change.partition.starts_with(request_.partition_prefix());
 }
 
 void BatchBuilder::add_transaction(const FeedTransaction& transaction) {
   changes_.clear();
-  for (Decoder decoder(transaction.changes); !decoder.is_empty();)
+  for (Decoder decoder(transaction.get_changes()); !decoder.is_empty();)
     TIDELINE_CHECK(decoder.read(changes_.emplace_back()));
   if (std::ranges::none_of(changes_, [this](const Change& change) { return is_selected(change); })) return;
   // The order in which the parts arrived must not show. A transaction has one change for each key.
@@ -75,8 +84,8 @@ void BatchBuilder::add_transaction(const FeedTransaction& transaction) {
                     [](const Change& change) { return std::pair(change.partition, change.item); });
 
   v1::FeedTransaction& message = *batch_.add_transactions();
-  append_stamp(*message.mutable_stamp(), transaction.stamp);
-  message.set_request_id(transaction.request_id);
+  append_stamp(*message.mutable_stamp(), transaction.get_stamp());
+  message.mutable_request_id()->assign(transaction.get_request_id());
   message.set_is_primary(is_selected(*std::ranges::find_if(changes_, [this](const Change& change) {
     return change.partition.starts_with(request_.partition_prefix());
   })));
@@ -86,7 +95,7 @@ void BatchBuilder::add_transaction(const FeedTransaction& transaction) {
     encode_change(change, change_message);
     change_message.set_is_foreign(!is_selected(change));
   }
-  batch_bytes_ += transaction.changes.size() + transaction.request_id.size() + kStampSuffixBytes;
+  batch_bytes_ += transaction.get_changes().size() + transaction.get_request_id().size() + kStampSuffixBytes;
 }
 
 }  // namespace tideline::archive

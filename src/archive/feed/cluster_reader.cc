@@ -52,27 +52,25 @@ std::optional<uint64_t> ClusterReader::get_start_clock() const {
   return started_shard_count_ == first_shard_count_ ? std::optional(start_clock_) : std::nullopt;
 }
 
-bool ClusterReader::take_start_progress() {
-  const bool has_archive_progress = archive_.take_progress();
+uint64_t ClusterReader::get_search_progress() const {
   const std::lock_guard lock(mutex_);
-  return std::exchange(has_start_progress_, false) || has_archive_progress;
-}
-
-bool ClusterReader::wait_for_start(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  const auto has_started = [this] { return started_shard_count_ == first_shard_count_; };
-  update_added_.wait_for(lock, timeout, [&] { return has_started() || error_; });
-  if (error_) std::rethrow_exception(error_);
-  return has_started();
+  return started_shard_count_ + archive_.get_progress();
 }
 
 FeedStep ClusterReader::take_step(Duration timeout) {
   std::unique_lock lock(mutex_);
   add_children();
-  update_added_.wait_for(lock, timeout, [&] { return has_update_ || error_; });
-  if (std::exchange(has_update_, false) && !error_) return assembler_.take_step();
+  update_added_.wait_for(lock, timeout, [&] { return !pending_updates_.empty() || error_; });
   if (error_) std::rethrow_exception(error_);
-  return {.resolved_clock = assembler_.get_resolved_clock()};
+  auto updates = std::exchange(pending_updates_, {});
+  const size_t previous_bytes = unresolved_bytes_;
+  lock.unlock();
+  for (auto& [shard, update] : updates) assembler_.add_update(shard, std::move(update));
+  FeedStep step = assembler_.take_step();
+  lock.lock();
+  step_clock_ = step.resolved_clock;
+  unresolved_bytes_ = unresolved_bytes_ - previous_bytes + step.unresolved_bytes;
+  return step;
 }
 
 void ClusterReader::add_shard(std::optional<uint64_t> after_clock) {
@@ -84,7 +82,7 @@ void ClusterReader::add_shard(std::optional<uint64_t> after_clock) {
 void ClusterReader::add_children() {
   if (started_shard_count_ < first_shard_count_) return;
   while (assembler_.lacks_shard() && shards_.size() < sources_.client.get_shard_count()) {
-    add_shard(std::max(start_clock_, assembler_.get_resolved_clock()));
+    add_shard(std::max(start_clock_, step_clock_));
     assembler_.add_shard();
     loop_.value().extend_tasks(shards_.size());
   }
@@ -123,14 +121,14 @@ void ClusterReader::drop_excess_epochs(Shard& shard) const {
 
 bool ClusterReader::must_pause(Shard& shard) const {
   const std::lock_guard lock(mutex_);
-  const uint64_t step_clock = std::max(assembler_.get_resolved_clock(), start_clock_);
+  const uint64_t step_clock = std::max(step_clock_, start_clock_);
   shard.window.release_epochs(step_clock);
   // A reader that is behind serves only steps in order, so its polls would just delay those of late shards.
   if (is_catching_up_ && shard.resolved_clock > step_clock + kMaxPolledLead && shard.epochs.empty() &&
       shard.log.is_at_end(shard.decoder.value().get_last_epoch().index))
     return true;
   // A shard that holds back the next step never pauses.
-  return error_ || (assembler_.get_memory_bytes() > limits_.max_transaction_bytes && shard.window.is_full() &&
+  return error_ || (unresolved_bytes_ > limits_.max_transaction_bytes && shard.window.is_full() &&
                     shard.resolved_clock > step_clock);
 }
 
@@ -142,8 +140,7 @@ void ClusterReader::start_shard(ShardId shard_id, Shard& shard) {
   if (shard_id >= first_shard_count_) return;
   const std::lock_guard lock(mutex_);
   start_clock_ = std::max(start_clock_, after_clock);
-  has_start_progress_ = true;
-  if (++started_shard_count_ == first_shard_count_) update_added_.notify_all();
+  ++started_shard_count_;
 }
 
 Duration ClusterReader::advance_shard(ShardId shard_id, Shard& shard) {
@@ -178,9 +175,10 @@ void ClusterReader::decode_epochs(ShardId shard_id, Shard& shard) {
   shard.resolved_clock = update.resolved_clock;
   shard.window.add_epochs(update.logged_clock, update.byte_count);
   const std::lock_guard lock(mutex_);
-  assembler_.add_update(shard_id, std::move(update));
+  unresolved_bytes_ += update.byte_count;
+  pending_updates_.emplace_back(shard_id, std::move(update));
   ++update_count_;
-  if (!std::exchange(has_update_, true)) update_added_.notify_all();
+  update_added_.notify_one();
 }
 
 }  // namespace tideline::archive

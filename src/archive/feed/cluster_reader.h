@@ -7,6 +7,7 @@
 #include "archive/feed/read_ahead_window.h"
 #include "archive/feed/shard_decoder.h"
 #include "archive/feed/shard_log.h"
+#include "archive/feed/step_source.h"
 #include "archive/tasks.h"
 
 namespace tideline::archive {
@@ -20,24 +21,17 @@ struct ReaderLimits {
   std::function<size_t()> get_max_epoch_bytes;
 };
 
-// Thread-safe.
-class ClusterReader {
+class ClusterReader final : public StepSource {
  public:
   // It reads the transactions above `after_clock`, or without that, from the shards' current states on.
   ClusterReader(const LogSources& sources, std::optional<uint64_t> after_clock, ReaderLimits limits);
-  ~ClusterReader() { archive_.cancel_requests(); }
+  ~ClusterReader() override { archive_.cancel_requests(); }
 
-  // Returns the clock above which the steps have every transaction, once all shards have been reached.
-  std::optional<uint64_t> get_start_clock() const;
-  // It grows while the log of any shard advances.
-  uint64_t get_update_count() const { return update_count_; }
-  // Returns true if a shard has started, or a request to the archive has succeeded, since the last call.
-  bool take_start_progress();
-  // Waits up to `timeout` for all shards to start, and returns false if they have not. Throws like take_step.
-  bool wait_for_start(Duration timeout);
-  // Waits up to `timeout` for news, so the step may be empty. Throws if a shard has a gap, cannot find
-  // `after_clock`, or has been unreadable for some seconds.
-  FeedStep take_step(Duration timeout);
+  std::optional<uint64_t> get_start_clock() const override;
+  uint64_t get_search_progress() const override;
+  uint64_t get_update_count() const override { return update_count_; }
+  // Throws if a shard has a gap, cannot find `after_clock`, or has been unreadable for some seconds.
+  FeedStep take_step(Duration timeout) override;
 
  private:
   struct Shard {
@@ -74,13 +68,16 @@ class ClusterReader {
   std::deque<Shard> shards_;
   // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.
   std::vector<std::mutex> decoding_mutexes_;
+  // Only take_step uses it, and without mutex_, so that no task waits for it.
+  Assembler assembler_;
   mutable std::mutex mutex_;
   std::condition_variable update_added_;
-  Assembler assembler_;
-  bool has_update_ = false;
+  std::vector<std::pair<ShardId, ShardUpdate>> pending_updates_;
+  // The resolved clock of the last step, and the size of all decoded transactions that follow it.
+  uint64_t step_clock_ = 0;
+  size_t unresolved_bytes_ = 0;
   std::atomic<uint64_t> update_count_ = 0;
   size_t started_shard_count_ = 0;
-  bool has_start_progress_ = false;
   uint64_t start_clock_ = 0;
   std::exception_ptr error_;
   std::optional<TaskLoop> loop_;

@@ -71,8 +71,7 @@ class FeedService::Stream {
     if (builder_->get_cursor_clock() == kOldestClock)
       builder_->add_step({.resolved_clock = find_oldest_clock()}, /*is_ordered=*/true);
     while (!builder_->has_reached_end()) {
-      if (const std::optional<uint64_t> number =
-              live_feed_->find_first_step(builder_->get_cursor_clock(), kWaitInterval)) {
+      if (const std::optional<uint64_t> number = find_live_step(kWaitInterval)) {
         send_first_batch();
         follow_live_feed(*number);
       } else {
@@ -114,13 +113,14 @@ class FeedService::Stream {
       return std::ranges::max(clocks);
     });
     const absl::Cleanup cancel_requests = [&] { archive.cancel_requests(); };
-    while (clock.wait_for(kWaitInterval) != std::future_status::ready) report_search(archive.take_progress());
+    while (clock.wait_for(kWaitInterval) != std::future_status::ready) report_search(archive.get_progress());
     return clock.get();
   }
 
   // A search that is stuck is silent, so that the consumer moves to another archiver.
-  void report_search(bool has_progress) {
+  void report_search(uint64_t progress) {
     check_cancellation();
+    const bool has_progress = std::exchange(search_progress_, progress) != progress && progress > 0;
     if (has_progress && read_monotonic_clock() >= std::max(start_time_ + kFirstHeartbeatDelay,
                                                            last_send_time_ + kHeartbeatInterval))
       builder_->flush_batch();
@@ -148,7 +148,7 @@ class FeedService::Stream {
   void add_step(const FeedStep& step, bool is_ordered, Duration stall_timeout) {
     check_cancellation();
     // An unordered stream is of use while any shard advances, also without writes.
-    const uint64_t position = is_ordered ? step.resolved_clock : live_feed_->get_update_count();
+    const uint64_t position = is_ordered ? step.resolved_clock : live_feed_->get_source().get_update_count();
     const bool has_progress = position > position_ || (!is_ordered && !step.whole.empty());
     position_ = std::max(position_, position);
     if (!has_progress && read_monotonic_clock() >= progress_time_ + stall_timeout)
@@ -166,6 +166,11 @@ class FeedService::Stream {
     progress_time_ = read_monotonic_clock();
   }
 
+  std::optional<uint64_t> find_live_step(Duration timeout) const {
+    if (!live_feed_->wait_for_start(timeout)) return std::nullopt;
+    return live_feed_->find_first_step(builder_->get_cursor_clock(), !request_.unordered());
+  }
+
   // Returns at the end of the stream, or if the consumer has fallen behind.
   void follow_live_feed(uint64_t step_number) {
     reset_progress();
@@ -176,40 +181,39 @@ class FeedService::Stream {
     }
   }
 
-  // Divides the limits between the streams that are behind, of which this is one.
-  ReaderLimits make_reader_limits() const {
-    const auto count_streams = [this]() -> size_t {
-      return std::min(service_.lagging_stream_count_.load(), kMaxLaggingStreamCount);
-    };
-    // A short backlog takes little memory, but several round trips to the replicas of each shard.
-    const bool is_recent =
-        Duration(builder_.value().get_cursor_clock()) > read_wall_clock() - kMaxRecentCursorAge;
-    const size_t thread_count =
-        is_recent ? kMaxReaderThreadCount : ArchiveReader::kMaxRequestCount / count_streams();
-    return {std::clamp(thread_count, kMinReaderThreadCount, kMaxReaderThreadCount),
-            kMaxLaggingTransactionBytes, [=, this] {
-              return kMaxLaggingEpochBytes / count_streams() / service_.sources_.client.get_shard_count();
-            }};
+  std::shared_ptr<SharedFeed> acquire_catch_up_feed() {
+    auto feed = service_.catch_up_pool_.acquire_feed(builder_->get_cursor_clock(), needs_exact_start_);
+    if (feed != nullptr) return feed;
+    // The consumer then waits for its turn without a timeout.
+    send_first_batch();
+    throw StreamError(grpc::RESOURCE_EXHAUSTED,
+                      fmt::format("the archiver has its limit of {} readers for streams that are behind",
+                                  kMaxCatchUpFeedCount));
   }
 
-  // Returns at the end of the stream, or once the live feed has all further transactions. It sends in order,
-  // so that the live feed repeats none.
+  // Returns at the end of the stream, once the live feed has all further transactions, or if the stream needs
+  // another feed. It sends in order, so that the live feed repeats none.
   void catch_up() {
-    const absl::Cleanup decrement_count = [this] { --service_.lagging_stream_count_; };
-    if (++service_.lagging_stream_count_ > kMaxLaggingStreamCount) {
-      // The consumer then waits for its turn without a timeout.
+    const uint64_t clock = builder_->get_cursor_clock();
+    std::shared_ptr<SharedFeed> feed = acquire_catch_up_feed();
+    try {
+      for (; !feed->wait_for_start(kWaitInterval); feed = acquire_catch_up_feed())
+        report_search(feed->get_source().get_search_progress());
       send_first_batch();
-      throw StreamError(
-          grpc::RESOURCE_EXHAUSTED,
-          fmt::format("the archiver has its limit of {} streams that are behind", kMaxLaggingStreamCount));
-    }
-    ClusterReader reader(service_.sources_, builder_->get_cursor_clock(), make_reader_limits());
-    while (!reader.wait_for_start(kWaitInterval)) report_search(reader.take_start_progress());
-    send_first_batch();
-    reset_progress();
-    while (!builder_->has_reached_end() &&
-           !live_feed_->find_first_step(builder_->get_cursor_clock(), Duration(0))) {
-      add_step(reader.take_step(kWaitInterval), /*is_ordered=*/true, kCatchUpStallTimeout);
+      reset_progress();
+      std::optional<uint64_t> step_number = feed->find_first_step(clock, /*is_ordered=*/true);
+      while (step_number && !builder_->has_reached_end() && !find_live_step(Duration(0))) {
+        const std::shared_ptr<const FeedStep> step = feed->read_step(*step_number, kWaitInterval);
+        if (step == nullptr) break;
+        add_step(*step, /*is_ordered=*/true, kCatchUpStallTimeout);
+      }
+      needs_exact_start_ = false;
+    } catch (const StreamError&) {
+      throw;
+    } catch (const std::runtime_error&) {
+      if (!feed->has_failed() || feed->get_after_clock() == clock) throw;
+      // The cause, such as a gap, may be before the cursor.
+      needs_exact_start_ = true;
     }
   }
 
@@ -219,7 +223,7 @@ class FeedService::Stream {
   grpc::ServerWriter<v1::FeedBatch>& writer_;
   const TokenCodec token_codec_;
   const CallerAccess access_;
-  std::shared_ptr<const LiveFeed> live_feed_;
+  std::shared_ptr<SharedFeed> live_feed_;
   std::optional<BatchBuilder> builder_;
   const Time start_time_ = read_monotonic_clock();
   // Time::min() before the first batch.
@@ -227,6 +231,8 @@ class FeedService::Stream {
   // The current reader's resolved clock or update count, and when it last brought anything new.
   uint64_t position_ = 0;
   Time progress_time_;
+  uint64_t search_progress_ = 0;
+  bool needs_exact_start_ = false;
 };
 
 FeedService::FeedService(ReplicaClient& client, const Archive& archive, SiteId site, Authorizer& authorizer)
@@ -250,19 +256,37 @@ grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedR
   }
 }
 
-std::shared_ptr<const LiveFeed> FeedService::acquire_live_feed() {
+std::unique_ptr<StepSource> FeedService::make_catch_up_reader(uint64_t after_clock) {
+  // A short backlog takes little memory, but several round trips to the replicas of each shard.
+  const bool is_recent = Duration(after_clock) > read_wall_clock() - kMaxRecentCursorAge;
+  const size_t thread_count =
+      is_recent ? kMaxReaderThreadCount : ArchiveReader::kMaxRequestCount / catch_up_pool_.get_feed_count();
+  const auto get_max_epoch_bytes = [this] {
+    return kMaxLaggingEpochBytes / catch_up_pool_.get_feed_count() / sources_.client.get_shard_count();
+  };
+  return std::make_unique<ClusterReader>(
+      sources_, after_clock,
+      ReaderLimits{std::clamp(thread_count, kMinReaderThreadCount, kMaxReaderThreadCount),
+                   kMaxLaggingTransactionBytes, get_max_epoch_bytes});
+}
+
+std::shared_ptr<SharedFeed> FeedService::acquire_live_feed() {
   // Its destructor waits for calls to nodes, so it runs after the lock is released.
-  std::shared_ptr<const LiveFeed> failed_feed;
+  std::shared_ptr<SharedFeed> failed_feed;
   const std::lock_guard lock(mutex_);
-  if (live_feed_ == nullptr || live_feed_->has_failed())
-    failed_feed = std::exchange(live_feed_, std::make_shared<const LiveFeed>(sources_));
+  if (live_feed_ == nullptr || live_feed_->has_failed()) {
+    const ReaderLimits limits{kMaxReaderThreadCount, kMaxLiveUnresolvedBytes, [] { return kMaxLiveEpochBytes; }};
+    failed_feed = std::exchange(
+        live_feed_, std::make_shared<SharedFeed>(std::make_unique<ClusterReader>(sources_, std::nullopt, limits),
+                                                 std::nullopt, [] { return kMaxLiveStepBytes; }));
+  }
   last_use_time_ = read_monotonic_clock();
   return live_feed_;
 }
 
 void FeedService::release_idle_feed() {
-  if (lagging_stream_count_ == 0) archive_.cache.clear_entries();
-  std::shared_ptr<const LiveFeed> idle_feed;
+  if (catch_up_pool_.get_feed_count() == 0) archive_.cache.clear_entries();
+  std::shared_ptr<SharedFeed> idle_feed;
   const std::lock_guard lock(mutex_);
   if (live_feed_.use_count() > 1) last_use_time_ = read_monotonic_clock();
   if (read_monotonic_clock() > last_use_time_ + kIdleTimeout) idle_feed = std::exchange(live_feed_, nullptr);

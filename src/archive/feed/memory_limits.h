@@ -9,17 +9,20 @@ namespace tideline::archive {
 constexpr size_t kMaxReaderThreadCount = 64;
 constexpr size_t kMinReaderThreadCount = 12;
 
-// The recent transactions, which the streams that keep up share.
+// The recent transactions, which the streams that keep up share, including the next kind.
 constexpr size_t kMaxLiveStepBytes = size_t{256} << 20;
 // The transactions that wait for a late shard.
 constexpr size_t kMaxLiveUnresolvedBytes = size_t{192} << 20;
 // The undecoded epochs of one shard. A response of a replica fits.
 constexpr size_t kMaxLiveEpochBytes = size_t{2} << 20;
 
-constexpr int kMaxLaggingStreamCount = 16;
-// The decoded transactions of each stream that is behind.
+// The readers of the streams that are behind.
+constexpr size_t kMaxCatchUpFeedCount = 16;
+// The unresolved transactions of each of them.
 constexpr size_t kMaxLaggingTransactionBytes = size_t{4} << 20;
-// The undecoded epochs of all those streams together.
+// The steps that all of them together keep for their slower streams.
+constexpr size_t kMaxLaggingStepBytes = size_t{64} << 20;
+// The undecoded epochs of all of them together.
 constexpr size_t kMaxLaggingEpochBytes = size_t{128} << 20;
 
 constexpr size_t kMaxCachedLogBytes = size_t{192} << 20;

@@ -9,11 +9,11 @@ namespace {
 // Most transactions then need one allocation.
 constexpr size_t kInitialChangeBytes = 192;
 
-using PartTable = absl::flat_hash_map<StampKey, TransactionPart>;
+}  // namespace
 
 // Moves the parts that have an open WritesRecord. A shard logs all WritesRecords of a transaction in one
 // epoch, but may resolve them in different ones.
-class OpenPartCollector final : public OpenRecordVisitor {
+class ShardDecoder::OpenPartCollector final : public OpenRecordVisitor {
  public:
   OpenPartCollector(PartTable& parts, PartTable& open_parts) : parts_(parts), open_parts_(open_parts) {}
 
@@ -29,15 +29,13 @@ class OpenPartCollector final : public OpenRecordVisitor {
   PartTable& open_parts_;
 };
 
-}  // namespace
-
 ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs, size_t max_bytes) {
   size_t byte_count = 0;
   const auto write_row = [&](const RowKey& key, const Value& value, const RowVersion& version) {
     if (current_part_ == nullptr) return;
-    byte_count -= current_part_->transaction.changes.capacity();
+    byte_count -= current_part_->changes.capacity();
     add_row(key, value, version);
-    byte_count += current_part_->transaction.changes.capacity();
+    byte_count += current_part_->changes.capacity();
   };
   for (auto epoch = epochs.begin(); epoch != epochs.end() && byte_count < max_bytes; ++epoch) {
     byte_count += epoch->payload->size();
@@ -56,20 +54,22 @@ ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs, size_t ma
   for (const SplitRecord& split : cursor_.get_ownership().splits)
     update.split_clocks.emplace_back(split.child, split.clock);
   update.parts.reserve(parts_.size());
-  for (auto& [stamp, part] : parts_) update.parts.push_back(std::move(part));
+  for (auto& [stamp, part] : parts_)
+    update.parts.push_back(
+        {{part.stamp, part.partition_mask, part.request_id, part.changes}, std::move(part.participants)});
   parts_ = std::move(open_parts);
   return update;
 }
 
-TransactionPart* ShardDecoder::find_part(const Verdict& verdict) {
+ShardDecoder::OpenPart* ShardDecoder::find_part(const Verdict& verdict) {
   if (verdict.outcome != Outcome::kCommitted || verdict.stamp.clock <= after_clock_) return nullptr;
-  TransactionPart& part = parts_[make_stamp_key(verdict.stamp)];
-  part.transaction.stamp = verdict.stamp;
+  OpenPart& part = parts_[make_stamp_key(verdict.stamp)];
+  part.stamp = verdict.stamp;
   return &part;
 }
 
 void ShardDecoder::observe_commit(const CommitRecord& record) {
-  if (TransactionPart* part = find_part(record.verdict)) part->participants = record.participants;
+  if (OpenPart* part = find_part(record.verdict)) part->participants = record.participants;
 }
 
 void ShardDecoder::add_row(const RowKey& key, const Value& value, const RowVersion& version) {
@@ -77,14 +77,15 @@ void ShardDecoder::add_row(const RowKey& key, const Value& value, const RowVersi
   // A consumer may already have a cursor beyond this row.
   if (version.clock <= resolved_clock_)
     throw_error("the log has a row at clock {}, after resolving clock {}", version.clock, resolved_clock_);
-  FeedTransaction& transaction = current_part_->transaction;
+  OpenPart& part = *current_part_;
   if (is_request_row(key.kind)) {
-    transaction.request_id = key.item;
+    part.request_id = key.item;
     return;
   }
-  if (transaction.changes.empty()) transaction.changes.reserve(kInitialChangeBytes);
+  if (part.changes.empty()) part.changes.reserve(kInitialChangeBytes);
+  part.partition_mask |= uint64_t{1} << select_share(key.partition_hash, kMaskShareCount);
   // Deltas resolve out of stamp order, so the logged result of one is not the value at its stamp.
-  append_encoded(transaction.changes,
+  append_encoded(part.changes,
                  Change{key.partition_hash, key.partition, key.item,
                         version.delta_amount ? Value::make_integer(*version.delta_amount) : value,
                         version.delta_amount.has_value()});

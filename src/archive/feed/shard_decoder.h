@@ -22,18 +22,28 @@ class ShardDecoder final : private TransactionObserver {
   ShardUpdate decode_epochs(std::span<const Epoch> epochs, size_t max_bytes = SIZE_MAX);
 
  private:
+  struct OpenPart {
+    Stamp stamp;
+    uint64_t partition_mask = 0;
+    std::string request_id;
+    std::string changes;
+    ShardList participants;
+  };
+  using PartTable = absl::flat_hash_map<StampKey, OpenPart>;
+  class OpenPartCollector;
+
   void begin_rows(const Verdict& verdict) override { current_part_ = find_part(verdict); }
   void observe_commit(const CommitRecord& record) override;
   void add_row(const RowKey& key, const Value& value, const RowVersion& version);
   // Returns null if the feed omits the transaction.
-  TransactionPart* find_part(const Verdict& verdict);
+  OpenPart* find_part(const Verdict& verdict);
 
   LogCursor cursor_;
   const uint64_t after_clock_;
   uint64_t resolved_clock_ = 0;
   // The parts that may get further rows.
-  absl::flat_hash_map<StampKey, TransactionPart> parts_;
-  TransactionPart* current_part_ = nullptr;
+  PartTable parts_;
+  OpenPart* current_part_ = nullptr;
 };
 
 }  // namespace tideline::archive

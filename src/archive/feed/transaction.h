@@ -28,13 +28,43 @@ struct Change {
   TIDELINE_FIELDS(partition_hash, partition, item, value, is_delta)
 };
 
-struct FeedTransaction {
-  size_t get_memory_bytes() const { return sizeof(FeedTransaction) + request_id.size() + changes.capacity(); }
+// The consumers divide the range of this hash. That is part of the interface: they keep their partitions across
+// releases.
+inline uint64_t select_share(uint64_t partition_hash, uint32_t share_count) {
+  return (partition_hash & UINT32_MAX) * share_count >> 32;
+}
 
-  Stamp stamp;
-  std::string request_id;
-  // Concatenated Changes, in no particular order.
-  std::string changes;
+// A partition mask has one bit for each of this many shares.
+constexpr uint32_t kMaskShareCount = 64;
+
+// Copies share their bytes. A scan of a list reads those only for the transactions whose mask it selects.
+class FeedTransaction {
+ public:
+  FeedTransaction() = default;
+  FeedTransaction(const Stamp& stamp, uint64_t partition_mask, std::string_view request_id,
+                  std::string_view changes, std::string_view further_changes = {});
+
+  const Stamp& get_stamp() const { return stamp_; }
+  uint64_t get_partition_mask() const { return partition_mask_; }
+  std::string_view get_request_id() const { return {bytes_.get(), request_id_size_}; }
+  // Returns concatenated Changes, in no particular order.
+  std::string_view get_changes() const { return {bytes_.get() + request_id_size_, changes_size_}; }
+  // Includes its entries in two lists.
+  size_t get_memory_bytes() const {
+    return 2 * sizeof(FeedTransaction) + kAllocationOverheadBytes + request_id_size_ + changes_size_;
+  }
+
+  // Adds what another shard has logged.
+  void add_part(const FeedTransaction& part);
+
+ private:
+  static constexpr size_t kAllocationOverheadBytes = 48;
+
+  Stamp stamp_;
+  uint64_t partition_mask_ = 0;
+  uint32_t request_id_size_ = 0;
+  uint32_t changes_size_ = 0;
+  std::shared_ptr<char[]> bytes_;
 };
 
 // What one shard has logged about a transaction.
@@ -57,22 +87,17 @@ struct ShardUpdate {
   std::vector<std::pair<ShardId, uint64_t>> split_clocks;
 };
 
-struct SharedTransaction {
-  // That of its stamp. A scan of a list then needs no indirection.
-  uint64_t clock = 0;
-  std::shared_ptr<const FeedTransaction> transaction;
-};
-
 // One advance of the feed. Each transaction is in one `whole` list, and then in one `ordered` list.
 struct FeedStep {
   // The transactions that have become whole.
-  std::vector<SharedTransaction> whole;
+  std::vector<FeedTransaction> whole;
   // Those up to resolved_clock, in stamp order.
-  std::vector<SharedTransaction> ordered;
+  std::vector<FeedTransaction> ordered;
   // No later step has a transaction with this clock or a lower one.
   uint64_t resolved_clock = 0;
-  // Those of `whole`.
-  size_t memory_bytes = 0;
+  // The memory of `ordered`, and that of the transactions which the source holds for later steps.
+  size_t ordered_bytes = 0;
+  size_t unresolved_bytes = 0;
 };
 
 }  // namespace tideline::archive
