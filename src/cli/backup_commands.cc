@@ -49,6 +49,14 @@ ConnectionTarget resolve_cluster(const ConnectionFlags& flags) {
   return target;
 }
 
+archive::Archive::ShardMapSource make_shard_map_source(const archive::ReplicaClient& client) {
+  return [&client]() -> std::optional<archive::ShardMap> {
+    const std::shared_ptr<const ClusterConfig> config = client.get_config();
+    if (!config->stored_topology) return std::nullopt;
+    return archive::ShardMap::from_topology(*config->stored_topology);
+  };
+}
+
 void run_backup(const BackupFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tideline"));
   spdlog::set_pattern("%n: %v");
@@ -56,7 +64,7 @@ void run_backup(const BackupFlags& flags) {
   archive::ReplicaClient client(*target.config, target.identity);
   client.refresh_topology();
   archive::Archive archive(flags.archive.resolve_location({.retry_timeout = flags.timeout}),
-                           client.get_cluster_id(), *client.get_topology());
+                           client.get_cluster_id(), make_shard_map_source(client), archive::Archive::IfMissing::kCreate);
   const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
   write_access_record(archive, target.config->access);
   fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_shard_count(),
@@ -99,6 +107,8 @@ void try_open_archive(const archive::Archive& archive, archive::Spool& spool) {
     spool.record_found_archive();
   } catch (const archive::ForeignArchiveError&) {
     throw;
+  } catch (const archive::UnavailableError& error) {
+    spdlog::warn("{}", error.what());
   } catch (const std::runtime_error& error) {
     // An archive that has worked may also refuse expired credentials, or be on a failing volume.
     if (!spool.has_found_archive() && dynamic_cast<const archive::StoreOutageError*>(&error) == nullptr)
@@ -131,7 +141,7 @@ void run_archiver_process(const BackupFlags& flags) {
   archive::Spool spool(flags.spool_directory, flags.max_spool_bytes, location, client.get_cluster_id(),
                        *client.get_topology());
   using IfMissing = archive::Archive::IfMissing;
-  archive::Archive archive(location, client.get_cluster_id(), *client.get_topology(),
+  archive::Archive archive(location, client.get_cluster_id(), make_shard_map_source(client),
                            spool.has_found_archive() ? IfMissing::kFail : IfMissing::kCreate);
   try_open_archive(archive, spool);
   archive::AccessRecorder access_recorder(archive, target.config->access);

@@ -75,6 +75,13 @@ def send_payments(client, numbers):
     return [future.result().require_commit() for future in futures]
 
 
+def take_snapshot(cluster, payment_numbers):
+    """Send those payments, and return the result of read_snapshot."""
+    with connect_client(cluster) as client:
+        send_payments(client, payment_numbers)
+        return read_snapshot(client)
+
+
 @contextmanager
 def run_cluster(directory, *options, shard_count=10):
     cluster = LocalCluster(directory / "cluster", [])

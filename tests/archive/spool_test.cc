@@ -42,6 +42,14 @@ TEST_F(SpoolTest, WithLogItRefusesAnotherKeyOrClusterAndNamesItself) {
   EXPECT_TRUE(open_spool({"/archive"}).find_oldest_log(0));
 }
 
+TEST_F(SpoolTest, KeepsItsLogIfTheClusterFileHasOtherRoutes) {
+  open_spool({"/archive"}).push_log({.name = {0, 2, 9, 100}});
+  spool.reset();
+  spool.emplace(directory.get_path(), UINT64_MAX, ArchiveLocation{"/archive"}, "cluster",
+                Topology{.shards = {{}}, .routes = {{"tokyo/", {0}}}});
+  EXPECT_TRUE(spool->find_oldest_log(0));
+}
+
 TEST_F(SpoolTest, ASpoolOfThePreviousReleaseHasFoundItsArchive) {
   const Archive objects({directory.get_path() / "tideline-spool"}, "cluster", {.shards = {{}}});
   EXPECT_TRUE(open_spool({"/archive"}).has_found_archive());

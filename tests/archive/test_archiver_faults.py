@@ -21,6 +21,7 @@ from archive_support import (
     run_tideline,
     send_payments,
     stop_archiver,
+    take_snapshot,
     wait_until,
 )
 
@@ -38,12 +39,6 @@ def url(tmp_path):
 def cluster(tmp_path):
     with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=SHARD_COUNT) as cluster:
         yield cluster
-
-
-def take_snapshot(cluster, payment_numbers):
-    with connect_client(cluster) as client:
-        send_payments(client, payment_numbers)
-        return read_snapshot(client)
 
 
 def test_uploads_the_spool_of_a_child_although_no_node_answers(cluster, url, tmp_path):

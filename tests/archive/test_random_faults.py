@@ -9,15 +9,13 @@ from archive_support import (
     CLUSTER_OPTIONS,
     SITES,
     check_restored_rows,
-    connect_client,
     is_restorable,
-    read_snapshot,
     read_status,
     run_archiver,
     run_cluster,
     run_tideline,
-    send_payments,
     stop_archiver,
+    take_snapshot,
     wait_until,
 )
 
@@ -99,9 +97,8 @@ def test_every_instant_becomes_restorable_with_exactly_its_rows(tmp_path, seed):
         wait_until(lambda: len(list(cluster.directory.rglob("archived-shards"))) == len(SITES))
         for step in range(STEP_COUNT):
             injector.inject_fault()
-            with connect_client(cluster) as client:
-                send_payments(client, range(step * PAYMENTS_PER_STEP, (step + 1) * PAYMENTS_PER_STEP))
-                snapshots.append(read_snapshot(client))
+            numbers = range(step * PAYMENTS_PER_STEP, (step + 1) * PAYMENTS_PER_STEP)
+            snapshots.append(take_snapshot(cluster, numbers))
         injector.end_faults()
         wait_until(lambda: is_restorable(url, snapshots[-1][0]) and len(read_status(url)["restorable"]) == 1)
         for archiver in injector.archivers.values():

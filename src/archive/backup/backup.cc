@@ -36,6 +36,7 @@ class Backup {
       }
       return ReplicaClient::kTopologyPollInterval;
     });
+    retry_while_unavailable([&] { archive_.open_archive(); });
     uint64_t clock = 0;
     // A further round copies only the children of splits that the last one has found in the logs.
     for (size_t shard_count = client_.get_shard_count(); shard_count > shards_.size();) {

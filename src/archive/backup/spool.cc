@@ -1,5 +1,6 @@
 #include "archive/backup/spool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "archive/archive_error.h"
@@ -35,7 +36,14 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
   // Release 0.3.0 wrote no destination, and created its spool only after it had found the archive.
   const bool lacks_destination = path_exists(path / kClusterName) && !path_exists(path / kDestinationName);
   const auto open_objects = [&] {
-    objects_.emplace(ArchiveLocation{path, archive.key}, cluster_id, topology);
+    // The routes of a cluster file may differ from the stored ones, so only the archive compares them.
+    std::optional<ShardMap> new_map;
+    if (!path_exists(path / kClusterName)) new_map = ShardMap::from_topology(topology);
+    absl::Cleanup reset_objects = [this] { objects_.reset(); };
+    objects_.emplace(ArchiveLocation{path, archive.key}, cluster_id, [new_map] { return new_map; },
+                     Archive::IfMissing::kCreate);
+    objects_->open_archive();
+    std::move(reset_objects).Cancel();
   };
   const auto refuse_if_used = [&](const std::runtime_error& error) {
     if (logs.empty()) return;

@@ -36,28 +36,48 @@ Archive::Archive(const ArchiveLocation& location)
   cluster_id_ = std::move(cluster->cluster_id);
   shard_map_ = std::move(cluster->shard_map);
   store_->require_object(kClusterName);
-  is_open_ = true;
+  is_open_ = is_verified_ = true;
 }
 
-Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology,
+Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, ShardMapSource find_shard_map,
                  IfMissing if_missing)
     : location_(location),
       store_(open_object_store(location.url, location.store_options)),
       cluster_id_(cluster_id),
-      shard_map_(ShardMap::from_topology(topology)),
+      find_shard_map_(std::move(find_shard_map)),
       if_missing_(if_missing) {}
 
 Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology)
-    : Archive(location, cluster_id, topology, IfMissing::kCreate) {
+    : Archive(location, cluster_id, [map = ShardMap::from_topology(topology)] { return map; }, IfMissing::kCreate) {
   open_archive();
 }
 
 void Archive::open_archive() const {
-  if (is_open_) return;
+  if (is_verified_) return;
+  if (!is_open_) {
+    ClusterObject cluster = read_or_create_cluster();
+    std::call_once(open_flag_, [&] {
+      shard_map_ = std::move(cluster.shard_map);
+      store_->require_object(kClusterName);
+      is_open_ = true;
+    });
+  }
+  const std::optional<ShardMap> shard_map = find_shard_map_();
+  if (shard_map && shard_map != shard_map_)
+    throw_error<ForeignArchiveError>("{} belongs to a cluster with the same id, but other shards or prefixes",
+                                     location_.url);
+  if (shard_map) is_verified_ = true;
+}
+
+Archive::ClusterObject Archive::read_or_create_cluster() const {
   std::optional<ClusterObject> cluster = read_cluster();
   if (!cluster && if_missing_ == IfMissing::kCreate) {
+    const std::optional<ShardMap> shard_map = find_shard_map_();
+    if (!shard_map)
+      throw_error<UnavailableError>("cannot create the archive {} until a node answers with its topology",
+                                    location_.url);
     store_->write_object(kClusterName,
-                         seal_object(kClusterName, {cluster_id_, encode(shard_map_)}, location_.key));
+                         seal_object(kClusterName, {cluster_id_, encode(*shard_map)}, location_.key));
     cluster = read_cluster();
   }
   if (!cluster)
@@ -68,11 +88,12 @@ void Archive::open_archive() const {
   if (cluster->cluster_id != cluster_id_)
     throw_error<ForeignArchiveError>("{} belongs to cluster {:?}, not {:?}; each cluster needs its own",
                                      location_.url, cluster->cluster_id, cluster_id_);
-  if (cluster->shard_map != shard_map_)
-    throw_error<ForeignArchiveError>("{} belongs to a cluster with the same id, but other shards or prefixes",
-                                     location_.url);
-  store_->require_object(kClusterName);
-  is_open_ = true;
+  return *std::move(cluster);
+}
+
+const ShardMap& Archive::get_shard_map() const {
+  open_archive();
+  return shard_map_;
 }
 
 ObjectStore& Archive::get_store() const {
@@ -203,7 +224,7 @@ void Archive::write_split(const SplitName& split) {
 
 size_t Archive::count_shards() const {
   const std::vector<SplitName> splits = list_splits();
-  return std::max<size_t>(shard_map_.shard_count, splits.empty() ? 0 : splits.back().child + 1);
+  return std::max<size_t>(get_shard_map().shard_count, splits.empty() ? 0 : splits.back().child + 1);
 }
 
 std::vector<ObjectInfo> Archive::list_tables() const {

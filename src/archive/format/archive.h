@@ -26,21 +26,25 @@ class Archive {
  public:
   enum class IfMissing : uint8_t { kCreate, kFail };
 
+  // Returns none until a node has given the cluster's topology. That of a cluster file may have other routes.
+  using ShardMapSource = std::function<std::optional<ShardMap>()>;
+
   // Opens an existing archive.
   explicit Archive(const ArchiveLocation& location);
   // Creates the archive unless it exists. Refuses that of another cluster.
   Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology);
   // Does no I/O. Every access calls open_archive first.
-  Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology,
+  Archive(const ArchiveLocation& location, const std::string& cluster_id, ShardMapSource find_shard_map,
           IfMissing if_missing);
 
-  // Does nothing once it has succeeded. Throws ForeignArchiveError for the archive of another cluster.
+  // Does no I/O once it has succeeded. Throws ForeignArchiveError for the archive of another cluster, and
+  // UnavailableError if it cannot create the archive for lack of the shard map.
   void open_archive() const;
   bool is_open() const { return is_open_; }
 
   const ArchiveLocation& get_location() const { return location_; }
   const std::string& get_cluster_id() const { return cluster_id_; }
-  const ShardMap& get_shard_map() const { return shard_map_; }
+  const ShardMap& get_shard_map() const;
   ObjectStore& get_store() const;
   // Counts the writes of this instance.
   uint64_t get_written_bytes() const { return written_bytes_; }
@@ -91,13 +95,19 @@ class Archive {
 
   // Returns none if there is no archive at the location.
   std::optional<ClusterObject> read_cluster() const;
+  ClusterObject read_or_create_cluster() const;
 
   const ArchiveLocation location_;
   const std::unique_ptr<ObjectStore> store_;
   std::string cluster_id_;
-  ShardMap shard_map_;
+  const ShardMapSource find_shard_map_;
   const IfMissing if_missing_ = IfMissing::kFail;
+  mutable std::once_flag open_flag_;
+  // Constant once is_open_ is set.
+  mutable ShardMap shard_map_;
   mutable std::atomic<bool> is_open_ = false;
+  // Set once shard_map_ has been compared with the cluster's.
+  mutable std::atomic<bool> is_verified_ = false;
   std::atomic<uint64_t> written_bytes_ = 0;
   std::mutex split_mutex_;
   // Indexed by the child.

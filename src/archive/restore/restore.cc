@@ -1,5 +1,6 @@
 #include "archive/restore/restore.h"
 
+#include <ranges>
 #include <regex>
 #include <set>
 
@@ -75,8 +76,7 @@ class Restore {
   }
 
   void run_restore() {
-    if (archive_.get_shard_map() == ShardMap::from_topology(topology_) &&
-        sources_.size() == topology_.shards.size()) {
+    if (has_same_shards()) {
       restore_same_shards();
     } else {
       restore_other_shards();
@@ -87,6 +87,29 @@ class Restore {
   }
 
  private:
+  bool has_same_shards() const {
+    return archive_.get_shard_map() == ShardMap::from_topology(topology_) &&
+           sources_.size() == topology_.shards.size();
+  }
+
+  // Release 0.3.0 recorded the shard map of the cluster file if no node answered when it created an archive.
+  void check_row_shard(ShardId shard, const RowKey& key) const {
+    if (key.kind != RowKind::kItem || topology_.find_shard(key.partition, key.partition_hash) == shard) return;
+    throw_error(
+        "shard {} of the archive has the partition {:?}, which its object {:?} maps to another shard; restore "
+        "with another shard count than {}, which routes every row",
+        shard, key.partition, kClusterName, topology_.shards.size());
+  }
+
+  void check_table_shard(ShardId shard, const Manifest& manifest) const {
+    for (const Family family : kFamilies) {
+      for (const TableInfo& table : manifest.runs[family] | std::views::join) {
+        for (const std::string* key : {&table.first_key, &table.last_key})
+          check_row_shard(shard, decode_stored_key(get_tree(family), *key));
+      }
+    }
+  }
+
   // Returns the directories that get a replica of the new `shard`. Its store is built in the first.
   std::vector<const RestoredDirectory*> list_directories(ShardId shard) const {
     std::vector<const RestoredDirectory*> directories;
@@ -158,6 +181,7 @@ class Restore {
   LoadedShard load_shard(const RestoreSource& source, const Path& directory, const FileOwner& owner,
                          Progress& progress) const {
     const auto [base_shard, manifest] = download_base(source, directory, progress);
+    if (has_same_shards()) check_table_shard(source.shard, manifest);
     auto store = std::make_unique<OfflineStore>(directory, owner, reset_checkpoint(manifest));
     Horizons horizons;
     const LogCursor cursor = replay_shard(source.shard, clock_, base_shard,
@@ -181,9 +205,11 @@ class Restore {
       cursor = *std::move(child_cursor);
     }
     ArchiveSource source(archive_, catalog_.shards[shard].logs);
+    const bool checks_rows = has_same_shards();
     replay_to_clock(
         cursor, source, clock, horizons,
-        [&](const RowKey& key, const Value& value) { store.write_row(key, value, horizons); },
+        [&](const RowKey& key, const Value& value) { if (checks_rows) check_row_shard(shard, key);
+ store.write_row(key, value, horizons); },
         [&](size_t byte_count) { progress.add_bytes(byte_count); });
     return cursor;
   }
