@@ -64,7 +64,8 @@ void run_backup(const BackupFlags& flags) {
   archive::ReplicaClient client(*target.config, target.identity);
   client.refresh_topology();
   archive::Archive archive(flags.archive.resolve_location({.retry_timeout = flags.timeout}),
-                           client.get_cluster_id(), make_shard_map_source(client), archive::Archive::IfMissing::kCreate);
+                           client.get_cluster_id(), make_shard_map_source(client),
+                           archive::Archive::IfMissing::kCreate);
   const uint64_t clock = back_up_cluster(client, archive, flags.timeout);
   write_access_record(archive, target.config->access);
   fmt::print("backed up {} shards as of {} to {} ({:.1f} MiB written)\n", client.get_shard_count(),

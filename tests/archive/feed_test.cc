@@ -167,7 +167,8 @@ TEST(AssemblerTest, ResolvesTheClocksAfterASplitOnceItHasTheChild) {
   EXPECT_EQ(assembler.take_step().resolved_clock, 35);
 }
 
-// If each step visited the waiting transactions, this would take 10^11 visits, and exceed the suite's timeout.
+// If each step visited the waiting transactions, this would take 10^11 visits, and exceed the suite's
+// timeout.
 TEST(AssemblerTest, TheWorkForAStepDoesNotGrowWithTheBacklog) {
   constexpr uint64_t kCount = 300'000;
   Assembler assembler(2);

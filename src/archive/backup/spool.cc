@@ -40,8 +40,9 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
     std::optional<ShardMap> new_map;
     if (!path_exists(path / kClusterName)) new_map = ShardMap::from_topology(topology);
     absl::Cleanup reset_objects = [this] { objects_.reset(); };
-    objects_.emplace(ArchiveLocation{path, archive.key}, cluster_id, [new_map] { return new_map; },
-                     Archive::IfMissing::kCreate);
+    objects_.emplace(
+        ArchiveLocation{path, archive.key}, cluster_id, [new_map] { return new_map; },
+        Archive::IfMissing::kCreate);
     objects_->open_archive();
     std::move(reset_objects).Cancel();
   };

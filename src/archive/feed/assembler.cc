@@ -75,7 +75,8 @@ FeedStep Assembler::take_step() {
   for (const auto& [child, clock] : missing_split_clocks_)
     step.resolved_clock = std::min(step.resolved_clock, clock);
   if (std::exchange(resolved_clock_, step.resolved_clock) != step.resolved_clock) take_resolved(step.ordered);
-  for (const FeedTransaction& transaction : step.ordered) step.ordered_bytes += transaction.get_memory_bytes();
+  for (const FeedTransaction& transaction : step.ordered)
+    step.ordered_bytes += transaction.get_memory_bytes();
   memory_bytes_ -= step.ordered_bytes;
   step.unresolved_bytes = memory_bytes_;
   step.whole.shrink_to_fit();
@@ -91,10 +92,10 @@ void Assembler::take_resolved(std::vector<FeedTransaction>& ordered) {
   const uint64_t last_number = resolved_clock_ / kBucketClockCount;
   for (auto bucket = buckets_.begin(); bucket != buckets_.end() && bucket->first <= last_number; ++bucket) {
     std::vector<FeedTransaction>& whole = bucket->second.whole_transactions;
-    const auto resolved = std::ranges::partition(whole, is_unresolved);
-    std::ranges::sort(resolved, {}, get_key);
-    ordered.insert(ordered.end(), std::move_iterator(resolved.begin()), std::move_iterator(resolved.end()));
-    whole.erase(resolved.begin(), resolved.end());
+    const auto resolved = std::partition(whole.begin(), whole.end(), is_unresolved);
+    std::ranges::sort(resolved, whole.end(), {}, get_key);
+    ordered.insert(ordered.end(), std::move_iterator(resolved), std::move_iterator(whole.end()));
+    whole.erase(resolved, whole.end());
   }
   buckets_.erase(buckets_.begin(), buckets_.lower_bound(last_number));
 }

@@ -48,7 +48,8 @@ void BatchBuilder::add_step(const FeedStep& step, bool is_ordered) {
   const uint64_t consumer_mask = make_consumer_mask(request_);
   for (const FeedTransaction& transaction : is_ordered ? step.ordered : step.whole) {
     const uint64_t clock = transaction.get_stamp().clock;
-    if (clock <= cursor_clock_ || clock > end_clock_ || (transaction.get_partition_mask() & consumer_mask) == 0)
+    if (clock <= cursor_clock_ || clock > end_clock_ ||
+        (transaction.get_partition_mask() & consumer_mask) == 0)
       continue;
     // A cursor is only a clock, so it cannot separate ordered transactions whose clocks are equal.
     if (batch_bytes_ >= kMaxBatchBytes && (!is_ordered || clock != previous_clock)) {
@@ -71,7 +72,8 @@ void BatchBuilder::flush_batch() {
 }
 
 bool BatchBuilder::is_selected(const Change& change) const {
-  return select_share(change.partition_hash, request_.consumer_count()) == request_.consumer_index() && change.partition.starts_with(request_.partition_prefix());
+  return select_share(change.partition_hash, request_.consumer_count()) == request_.consumer_index() &&
+         change.partition.starts_with(request_.partition_prefix());
 }
 
 void BatchBuilder::add_transaction(const FeedTransaction& transaction) {

@@ -25,11 +25,13 @@ std::shared_ptr<SharedFeed> CatchUpPool::acquire_feed(uint64_t clock, bool needs
   const std::lock_guard lock(mutex_);
   std::shared_ptr<SharedFeed> rearmost_feed;
   for (const std::shared_ptr<SharedFeed>& feed : feeds_) {
-    if (!is_in_use(feed) || feed->has_failed() || !feed->find_first_step(clock, /*is_ordered=*/true)) continue;
+    if (!is_in_use(feed) || feed->has_failed() || !feed->find_first_step(clock, /*is_ordered=*/true))
+      continue;
     const uint64_t resolved_clock = feed->get_resolved_clock();
     if (needs_exact_start ? feed->get_after_clock() != clock : resolved_clock + kMaxJoinDistance < clock)
       continue;
-    if (rearmost_feed == nullptr || resolved_clock < rearmost_feed->get_resolved_clock()) rearmost_feed = feed;
+    if (rearmost_feed == nullptr || resolved_clock < rearmost_feed->get_resolved_clock())
+      rearmost_feed = feed;
   }
   if (rearmost_feed != nullptr || feed_count_ == kMaxCatchUpFeedCount) return rearmost_feed;
   ++feed_count_;
@@ -42,9 +44,10 @@ std::shared_ptr<SharedFeed> CatchUpPool::acquire_feed(uint64_t clock, bool needs
 
 void CatchUpPool::remove_unused_feeds() {
   std::unique_lock lock(mutex_);
-  const auto unused = std::ranges::partition(feeds_, is_in_use);
-  std::vector unused_feeds(std::move_iterator(unused.begin()), std::move_iterator(unused.end()));
-  feeds_.erase(unused.begin(), unused.end());
+  const auto unused = std::partition(feeds_.begin(), feeds_.end(), is_in_use);
+  std::vector<std::shared_ptr<SharedFeed>> unused_feeds(std::make_move_iterator(unused),
+                                                        std::make_move_iterator(feeds_.end()));
+  feeds_.erase(unused, feeds_.end());
   lock.unlock();
   for (std::shared_ptr<SharedFeed>& feed : unused_feeds) {
     feed.reset();

@@ -275,10 +275,12 @@ std::shared_ptr<SharedFeed> FeedService::acquire_live_feed() {
   std::shared_ptr<SharedFeed> failed_feed;
   const std::lock_guard lock(mutex_);
   if (live_feed_ == nullptr || live_feed_->has_failed()) {
-    const ReaderLimits limits{kMaxReaderThreadCount, kMaxLiveUnresolvedBytes, [] { return kMaxLiveEpochBytes; }};
+    const ReaderLimits limits{kMaxReaderThreadCount, kMaxLiveUnresolvedBytes,
+                              [] { return kMaxLiveEpochBytes; }};
     failed_feed = std::exchange(
-        live_feed_, std::make_shared<SharedFeed>(std::make_unique<ClusterReader>(sources_, std::nullopt, limits),
-                                                 std::nullopt, [] { return kMaxLiveStepBytes; }));
+        live_feed_,
+        std::make_shared<SharedFeed>(std::make_unique<ClusterReader>(sources_, std::nullopt, limits),
+                                     std::nullopt, [] { return kMaxLiveStepBytes; }));
   }
   last_use_time_ = read_monotonic_clock();
   return live_feed_;

@@ -33,7 +33,8 @@ void SharedFeed::run_thread(const std::stop_token& stop_token) {
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);
     // A gap before a live reader says nothing about the cursor of a consumer.
-    failure_ = after_clock_ ? std::current_exception() : std::make_exception_ptr(UnavailableError(error.what()));
+    failure_ =
+        after_clock_ ? std::current_exception() : std::make_exception_ptr(UnavailableError(error.what()));
     step_added_.notify_all();
   }
 }
@@ -46,7 +47,8 @@ void SharedFeed::add_step(FeedStep step) {
   const std::lock_guard lock(mutex_);
   // The source may have started.
   if (steps_.empty()) step_added_.notify_all();
-  if (std::exchange(resolved_clock_, step.resolved_clock) == step.resolved_clock && step.whole.empty()) return;
+  if (std::exchange(resolved_clock_, step.resolved_clock) == step.resolved_clock && step.whole.empty())
+    return;
   ordered_bytes_ += step.ordered_bytes;
   const size_t unresolved_bytes = step.unresolved_bytes;
   steps_.push_back(std::make_shared<const FeedStep>(std::move(step)));
@@ -84,7 +86,8 @@ bool SharedFeed::wait_for_start(Duration timeout) const {
 std::optional<uint64_t> SharedFeed::find_first_step(uint64_t clock, bool is_ordered) const {
   const std::optional<uint64_t> start_clock = after_clock_ ? after_clock_ : source_->get_start_clock();
   const std::lock_guard lock(mutex_);
-  if (!start_clock || clock < std::max(*start_clock, is_ordered ? removed_ordered_clock_ : removed_whole_clock_))
+  if (!start_clock ||
+      clock < std::max(*start_clock, is_ordered ? removed_ordered_clock_ : removed_whole_clock_))
     return std::nullopt;
   return first_step_number_;
 }

@@ -18,7 +18,8 @@ FeedTransaction::FeedTransaction(const Stamp& stamp, uint64_t partition_mask, st
 
 void FeedTransaction::add_part(const FeedTransaction& part) {
   *this = {stamp_, partition_mask_ | part.partition_mask_,
-           request_id_size_ > 0 ? get_request_id() : part.get_request_id(), get_changes(), part.get_changes()};
+           request_id_size_ > 0 ? get_request_id() : part.get_request_id(), get_changes(),
+           part.get_changes()};
 }
 
 }  // namespace tideline::archive

@@ -28,8 +28,8 @@ struct Change {
   TIDELINE_FIELDS(partition_hash, partition, item, value, is_delta)
 };
 
-// The consumers divide the range of this hash. That is part of the interface: they keep their partitions across
-// releases.
+// The consumers divide the range of this hash. That is part of the interface: they keep their partitions
+// across releases.
 inline uint64_t select_share(uint64_t partition_hash, uint32_t share_count) {
   return (partition_hash & UINT32_MAX) * share_count >> 32;
 }

@@ -39,8 +39,8 @@ Archive::Archive(const ArchiveLocation& location)
   is_open_ = is_verified_ = true;
 }
 
-Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, ShardMapSource find_shard_map,
-                 IfMissing if_missing)
+Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id,
+                 ShardMapSource find_shard_map, IfMissing if_missing)
     : location_(location),
       store_(open_object_store(location.url, location.store_options)),
       cluster_id_(cluster_id),
@@ -48,7 +48,9 @@ Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id,
       if_missing_(if_missing) {}
 
 Archive::Archive(const ArchiveLocation& location, const std::string& cluster_id, const Topology& topology)
-    : Archive(location, cluster_id, [map = ShardMap::from_topology(topology)] { return map; }, IfMissing::kCreate) {
+    : Archive(
+          location, cluster_id, [map = ShardMap::from_topology(topology)] { return map; },
+          IfMissing::kCreate) {
   open_archive();
 }
 

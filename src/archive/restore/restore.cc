@@ -1,6 +1,5 @@
 #include "archive/restore/restore.h"
 
-#include <ranges>
 #include <regex>
 #include <set>
 
@@ -94,18 +93,22 @@ class Restore {
 
   // Release 0.3.0 recorded the shard map of the cluster file if no node answered when it created an archive.
   void check_row_shard(ShardId shard, const RowKey& key) const {
-    if (key.kind != RowKind::kItem || topology_.find_shard(key.partition, key.partition_hash) == shard) return;
+    if (key.kind != RowKind::kItem || topology_.find_shard(key.partition, key.partition_hash) == shard)
+      return;
     throw_error(
-        "shard {} of the archive has the partition {:?}, which its object {:?} maps to another shard; restore "
+        "shard {} of the archive has the partition {:?}, which its object {:?} maps to another shard; "
+        "restore "
         "with another shard count than {}, which routes every row",
         shard, key.partition, kClusterName, topology_.shards.size());
   }
 
   void check_table_shard(ShardId shard, const Manifest& manifest) const {
     for (const Family family : kFamilies) {
-      for (const TableInfo& table : manifest.runs[family] | std::views::join) {
-        for (const std::string* key : {&table.first_key, &table.last_key})
-          check_row_shard(shard, decode_stored_key(get_tree(family), *key));
+      for (const std::vector<TableInfo>& run : manifest.runs[family]) {
+        for (const TableInfo& table : run) {
+          check_row_shard(shard, decode_stored_key(get_tree(family), table.first_key));
+          check_row_shard(shard, decode_stored_key(get_tree(family), table.last_key));
+        }
       }
     }
   }
@@ -208,8 +211,10 @@ class Restore {
     const bool checks_rows = has_same_shards();
     replay_to_clock(
         cursor, source, clock, horizons,
-        [&](const RowKey& key, const Value& value) { if (checks_rows) check_row_shard(shard, key);
- store.write_row(key, value, horizons); },
+        [&](const RowKey& key, const Value& value) {
+          if (checks_rows) check_row_shard(shard, key);
+          store.write_row(key, value, horizons);
+        },
         [&](size_t byte_count) { progress.add_bytes(byte_count); });
     return cursor;
   }
