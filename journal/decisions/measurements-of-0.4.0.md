@@ -97,3 +97,12 @@ Server CPU time is lower in every pair. These figures are worse, each in a singl
 - The clients of `chain`, `transfers` and the two faults use 0.1 to 0.3 us more.
 
 These runs do not cover `92e2fe4`, `bench operations`, TLS, or the highest rate within 25 ms.
+
+## The time to confirm again after a site's loss
+
+The 689 and 527 ms above looked like a regression. Both programs then ran `site-loss` alternately at 10,000/s, on six cores with real-time priority and a memory file system. Neither is clearly faster.
+
+| Program | ms, in ten runs |
+|---|---|
+| `114eb441` | 565, 569, 569, 612, 620, 622, 625, 647, 648, 786 |
+| 0.4.0 | 567, 569, 570, 570, 594, 608, 630, 650, 685, 719 |

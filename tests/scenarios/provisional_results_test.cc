@@ -146,5 +146,22 @@ TEST_F(ProvisionalResults, RejectionIsNeverFollowedByTheCommitOfASendWithAnother
   EXPECT_EQ(get_provisional_answer(resend), "committed");
 }
 
+// Known issue 325. The origin decides for a contended key, and its results are not final before the votes.
+TEST_F(ProvisionalResults, ExpectedFailureIfTheLocalKeyIsContended) {
+  const Operations payment{make_debit(virginia_wallet_, 1), make_get(virginia_wallet_),
+                           make_add(tokyo_wallet_, 1)};
+  const auto get_early_answer = [&] {
+    const SendHandle send = submit_transaction(kVirginia, payment);
+    run_for(20ms);
+    std::string answer = get_provisional_answer(send);
+    await_answer(send);
+    return answer;
+  };
+  ASSERT_EQ(get_early_answer(), "committed 99");
+  run_sends(60, 50ms,
+            [&](int /*index*/) { return submit_transaction(kVirginia, {make_get(virginia_wallet_)}); });
+  EXPECT_EQ(get_early_answer(), "none");
+}
+
 }  // namespace
 }  // namespace tideline::sim
