@@ -112,7 +112,7 @@ std::string Request::describe_size_error() const {
 }
 
 Outcome Request::get_unsettled_outcome() const {
-  return is_sole_sender && counts.abort_count == counts.send_count ? Outcome::kAborted : Outcome::kUnknown;
+  return is_sole_sender && has_no_effect() ? Outcome::kAborted : Outcome::kUnknown;
 }
 
 uint32_t Request::get_resend_timeout_ms(Clock::time_point now) const {

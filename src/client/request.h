@@ -105,6 +105,8 @@ class alignas(64) Request {
   void release_memory() { heap_bytes_.reset(); }
   uint32_t get_index() const { return static_cast<uint32_t>(tag); }
   void advance_tag() { tag += uint64_t{1} << 32; }
+  // True if all its sends were aborted, or it has none.
+  bool has_no_effect() const { return counts.abort_count == counts.send_count; }
   // The size of the encoded operations and options.
   size_t get_size() const { return operations_size_; }
   // The encoded operations and options.

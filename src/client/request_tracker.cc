@@ -46,6 +46,7 @@ void RequestTracker::admit_request(Request& request, Clock::time_point now) {
   } else if (request.first_send_time > now) {
     delayed_sends_.emplace(request.first_send_time, request.tag);
   } else {
+    request.first_send_time = now;
     queue_request(request);
   }
 }
@@ -71,6 +72,22 @@ void RequestTracker::run_timers(Clock::time_point now) {
   if (now >= next_expiry_time_) expire_requests(now);
   queue_delayed_requests(now);
   queue_paced_requests(now);
+  if (resend_pacer_.has_recent_refusal(now)) end_late_queued_requests(now);
+}
+
+// A node that reads the stream more slowly than requests arrive cannot refuse the surplus, which waits here.
+void RequestTracker::end_late_queued_requests(Clock::time_point now) {
+  for (const uint64_t tag : queued_tags_) {
+    Request* request = find_request(tag);
+    if (request == nullptr || !request->has_no_effect() || request->kind == RequestKind::kPinRenewal)
+      continue;
+    if (!resend_pacer_.check_queue_lateness(request->first_send_time, now)) break;
+    request->abort_reason = AbortReason::kOverloaded;
+    request->cause = last_refusal_.cause;
+    request->retry_after_ms = last_refusal_.retry_after_ms;
+    end_unsettled(*request, "the cluster is overloaded, and the node reads requests too slowly");
+  }
+  while (!queued_tags_.empty() && find_request(queued_tags_.front()) == nullptr) queued_tags_.pop_front();
 }
 
 // Resends go first, and the oldest of them first. After a failover they would otherwise also wait for all
@@ -104,7 +121,7 @@ void RequestTracker::queue_paced_requests(Clock::time_point now) {
     const auto [send_time, tag] = paced_sends_.top();
     Request* request = find_request(tag);
     if (request == nullptr) continue;
-    if (send_time <= now && request->counts.abort_count == request->counts.send_count &&
+    if (send_time <= now && request->has_no_effect() &&
         resend_pacer_.check_lateness(request->first_send_time, request->deadline, now)) {
       end_unsettled(*request,
                     "the cluster is overloaded, and a resend could not be confirmed before the timeout");
@@ -319,12 +336,12 @@ void RequestTracker::handle_abort(Request& request, const AnswerView& answer, Cl
   const bool is_refused = answer.abort_reason == AbortReason::kOverloaded;
   if (is_refused) {
     ++request.counts.refusal_count;
-    resend_pacer_.record_refusal(paced_count_, active_count_, now);
-    // A request that may have taken effect is always resent, because only that settles it.
-    const bool has_no_effect = request.counts.abort_count == request.counts.send_count;
+    last_refusal_ = {answer.cause, answer.retry_after_ms};
+    resend_pacer_.record_refusal(paced_count_ + queued_tags_.size(), active_count_, now);
     const bool exceeds_budget = request.kind != RequestKind::kPinRenewal &&
                                 resend_pacer_.exceeds_budget(paced_count_, active_count_, now);
-    if (has_no_effect && (!request.allow_resend || exceeds_budget)) {
+    // A request that may have taken effect is always resent, because only that settles it.
+    if (request.has_no_effect() && (!request.allow_resend || exceeds_budget)) {
       return end_unsettled(request, request.allow_resend
                                         ? "the cluster is overloaded, and resend_budget is used up"
                                         : "the cluster is overloaded, and resends are disabled");
@@ -351,8 +368,7 @@ void RequestTracker::handle_stream_end(int endpoint_index, const grpc::Status& s
   if (!is_denied || endpoint_index != endpoints_.get_current_index()) return;
   for (const uint64_t tag : queued_tags_) {
     Request* request = find_request(tag);
-    if (request != nullptr && request->counts.abort_count == request->counts.send_count)
-      end_denied_request(*request, status.error_message());
+    if (request != nullptr && request->has_no_effect()) end_denied_request(*request, status.error_message());
   }
 }
 

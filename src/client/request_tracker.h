@@ -55,12 +55,18 @@ class RequestTracker final : public EndpointSet::Listener {
     bool is_empty() const { return send_count == 0; }
   };
 
+  struct Refusal {
+    Cause cause = Cause::kNone;
+    uint32_t retry_after_ms = 0;
+  };
+
   Request* find_request(uint64_t tag) const;
   void prefetch_request(uint64_t tag) const;
   void expire_requests(Clock::time_point now);
   void queue_request(const Request& request);
   void queue_delayed_requests(Clock::time_point now);
   void queue_paced_requests(Clock::time_point now);
+  void end_late_queued_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
   size_t fill_batches(Clock::time_point now);
   bool can_add_send(int endpoint_index, const Request& request);
@@ -87,6 +93,8 @@ class RequestTracker final : public EndpointSet::Listener {
   const std::function<void(AbortReason)> on_abort_;
   const std::function<void(Cause)> on_failed_send_;
   ResendPacer resend_pacer_;
+  // A request that an overload ends before its send reports this.
+  Refusal last_refusal_;
   EndpointSet endpoints_;
   // Indexed by Request::get_index. An element is null unless its request is active.
   std::vector<Request*> requests_;

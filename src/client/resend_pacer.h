@@ -22,7 +22,7 @@ class ResendPacer {
     ++confirmation_count_;
   }
 
-  // `waiting_count` of the client's `unfinished_count` requests wait for a resend.
+  // `waiting_count` of the client's `unfinished_count` requests wait for a resend, or for their first send.
   void record_refusal(size_t waiting_count, size_t unfinished_count, Clock::time_point now) {
     credit_ = std::max(credit_ - kRefusalCost, -kMaxCredit);
     const bool has_backlog = waiting_count > kMaxExemptRequestCount;
@@ -59,8 +59,14 @@ class ResendPacer {
     return (waiting_count >= resend_budget_ || is_overloaded(now)) &&
            unfinished_count > kMaxExemptRequestCount;
   }
+  // The same for a request without effect that waits for its stream. It needs has_recent_refusal.
+  bool check_queue_lateness(Clock::time_point start_time, Clock::time_point now) {
+    has_long_wait_ |= now - start_time >= kLongWait;
+    return is_overloaded(now) && now - start_time >= kMaxOverloadQueueDelay;
+  }
+  bool has_recent_refusal(Clock::time_point now) const { return now < hold_end_; }
   bool is_overloaded(Clock::time_point now) const {
-    return growth_count_ > kMaxGrowthCount && has_long_wait_ && now < hold_end_;
+    return growth_count_ > kMaxGrowthCount && has_long_wait_ && has_recent_refusal(now);
   }
 
   // Returns whether a refused request may be resent now, beside `in_flight_count` requests.
@@ -82,6 +88,8 @@ class ResendPacer {
   static constexpr size_t kMaxGrowthCount = 48;
   static constexpr Clock::duration kLongWait = std::chrono::seconds(2);
   static constexpr Clock::duration kOverloadHoldTime = std::chrono::milliseconds(500);
+  // A shorter wait for the stream is normal between two writes.
+  static constexpr Clock::duration kMaxOverloadQueueDelay = std::chrono::milliseconds(50);
   // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s
   // renews it.
   static constexpr Clock::duration kRenewalTime = std::chrono::seconds(3);

@@ -100,6 +100,16 @@ TEST_F(ResendPacerTest, GrowingBacklogWaitsUntilRequestIsTwoSecondsOld) {
   EXPECT_TRUE(pacer_.check_lateness(now_, now_ + 1h, now_));
 }
 
+TEST_F(ResendPacerTest, RequestThatWaitsForItsStreamEndsOnlyInAnOverload) {
+  wait_duration_ = {};
+  record_refusals(pacer_, 4s, /*growth=*/1);
+  EXPECT_FALSE(pacer_.check_queue_lateness(now_ - 1999ms, now_));
+  EXPECT_TRUE(pacer_.check_queue_lateness(now_ - 2s, now_));
+  EXPECT_TRUE(pacer_.check_queue_lateness(now_ - 50ms, now_));
+  EXPECT_FALSE(pacer_.check_queue_lateness(now_ - 49ms, now_));
+  EXPECT_FALSE(pacer_.check_queue_lateness(now_ - 10s, now_ + 500ms));
+}
+
 TEST_F(ResendPacerTest, BacklogAtHalfOfBudgetCountsAsGrowing) {
   waiting_count_ = kResendBudget / 2;
   record_refusals(pacer_, 4s, /*growth=*/0);

@@ -167,6 +167,38 @@ TEST(RetryTest, HandsRefusalsToCallerBeyondResendBudget) {
   EXPECT_EQ(refused_count, kRequestCount - 256);
 }
 
+TEST(RetryTest, OverloadEndsRequestsThatWaitForSlowStream) {
+  // The buffers of the connection hold less than half of these requests.
+  constexpr int kPendingCount = 12'000;
+  const Transaction write = Transaction().put("alice", "note", std::string(2000, 'x'));
+  v1::Answer refusal = make_abort(v1::OVERLOADED, 0, 7);
+  refusal.set_cause(v1::CAUSE_WORKER_QUEUE);
+  int send_count = 0;
+  FakeNode node(
+      [&](const v1::Transaction&, size_t) { return Answers{++send_count % 100 == 0 ? refusal : kCommitted}; },
+      /*records_sends=*/false);
+  node.set_transfer_delay(200ms);
+  std::atomic<bool> is_finished = false;
+  Result unsent_result;
+  std::function<void(const Result&)> submit_next;
+  ClientOptions options = make_options({node.get_address()});
+  options.resend_budget = 4000;
+  options.failover_timeout = 60s;
+  Client client(options);
+  submit_next = [&](const Result& result) {
+    if (is_finished) return;
+    if (result.counts.send_count > 0) return client.submit(write, {.on_final = submit_next});
+    unsent_result = result;
+    is_finished = true;
+  };
+  for (int count = 0; count < kPendingCount; ++count) client.submit(write, {.on_final = submit_next});
+  ASSERT_TRUE(wait_until([&] { return is_finished.load(); }));
+  EXPECT_EQ(unsent_result.outcome, Outcome::kAborted);
+  EXPECT_EQ(unsent_result.abort_reason, AbortReason::kOverloaded);
+  EXPECT_EQ(unsent_result.cause, Cause::kWorkerQueue);
+  EXPECT_EQ(unsent_result.retry_after, 7ms);
+}
+
 TEST(RetryTest, AbortedLookUpIsUnknown) {
   FakeNode node({Answers{make_abort(v1::UNAVAILABLE)}, Answers{make_answer(v1::NOT_FOUND)}});
   Client client(make_options({node.get_address()}));
