@@ -1,17 +1,21 @@
-# `transact` does not recognize some committed repeats
+# Bug 266: `transact` does not recognize a committed repeat under a narrow grant
 
 **Found by** earlier reviews (models).
 
-**Symptom.** A caller without `read = [""]` repeats a committed call, and its body reads the new balance. The result is an id conflict instead of the commit.
-The same happens to a body that depends on a clock or on random numbers.
+**Symptom.** A caller without `read = [""]` repeated a committed call, and its body read the new balance. The result was an id conflict instead of the commit. Nothing was paid twice.
 
-**Verdict.** It is no wrong answer, and stays. An id conflict is neither a commit nor a failure, its `stored_result` is the commit, and nothing is paid twice.
-`test_repeat_without_the_stored_reads_reports_the_commit_and_pays_once` shows that.
-The case of the narrow grant is known issue 266, and `test_repeat_under_a_narrow_grant_returns_the_commit` is expected to fail.
+**Cause.** The library proves a repeat by running the body on the stored reads. The node withheld those, because it did not know which partitions they came from.
 
-| Option | Why not |
+**Fix.** Since cluster version 6, each piece of a `transact` adds the names of its read partitions to its results, each with a count. A node gives stored results to a caller who may read every named partition, if the counts cover all results.
+The names travel and expire with the results, so no record or row has a new field.
+
+| Rejected | Why |
 |---|---|
-| Report every commit under the id as this call's | That was bug 24: another request with the same id was reported as paid. A body that varies cannot be told from such a request. |
+| Report every commit under the id as this call's | That was bug 24: another request with the same id was reported as paid. |
 | Give the stored reads to any caller | They can come from partitions that it may not read. |
-| Store the partitions of the reads, and check the grant for each | It would work for restricted callers, but needs a new format of every stored result. |
 | Store the reads in a row of `id_partition` | Every reader of that partition would see them, and neither retention nor erasure would reach them. |
+| The library writes the names to a row, and reads them back in the commit | Whoever can write a row that another request reads first could forge them. |
+
+**Tests.** `test_repeat_under_a_narrow_grant_returns_the_commit`, `test_repeat_without_the_stored_reads_reports_the_commit_and_pays_once`, which now narrows the grant after the commit, and `ResultSources.MustCoverEveryResult`.
+
+**Cost.** A partition's name and 7 bytes for each run of reads, only in a `transact` with a request id. A body that depends on a clock or on random numbers still gets an id conflict with the stored commit, since it cannot be told from another request.

@@ -1,6 +1,8 @@
 // What a client is told about one send of a transaction. These structs do not own their bytes.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -83,6 +85,12 @@ struct OperationResult {
   TIDELINE_FIELDS(operation_index, is_scan, entries)
 };
 
+// Since cluster version 6, the results of a library's `transact` also name the partitions that they come
+// from, so that a caller with a narrow grant may see them again. Each name is a scan with this index, which
+// no operation has.
+constexpr uint16_t kResultSourceIndex = UINT16_MAX - 1;
+static_assert(kResultSourceIndex >= kMaxOperationCount);
+
 // Stands for the results of a stored commit after their retention. No OperationResult has a single byte.
 constexpr std::string_view kExpiredResults = "\x7F";
 
@@ -149,6 +157,11 @@ struct Answer {
 // `conflict` has the outcome kIdConflict. Its results are the encoded verdict (kCommitted or kRejected) of
 // the request that owns the id, and then a partition, which a client's history may lack.
 Verdict get_stored_verdict(const Verdict& conflict);
+// Returns `verdict`, or for an id conflict the verdict of the request that owns the id.
+inline Verdict find_innermost_verdict(Verdict verdict) {
+  while (verdict.outcome == Outcome::kIdConflict) verdict = get_stored_verdict(verdict);
+  return verdict;
+}
 // Returns a partition in which a look-up finds the stored verdict, or an empty string.
 std::string_view get_conflict_partition(const Verdict& conflict);
 
@@ -176,8 +189,12 @@ constexpr Answer make_dropped_result_answer(const Verdict& verdict) {
                                   : make_unknown_answer(Cause::kResultMemory);
 }
 
-// Replaces `results` with the contents of Verdict::results, sorted by operation index.
+// Replaces `results` with the contents of Verdict::results but their sources, sorted by operation index.
 [[nodiscard]] bool decode_results(std::string_view bytes, std::vector<OperationResult>& results);
+// Adds to Verdict::results that `result_count` of them come from `partition`.
+void append_result_source(std::string& results, std::string_view partition, uint32_t result_count);
+// True if Verdict::results name the partition of each result, and `is_accepted` is true for all of those.
+bool has_only_sources(std::string_view results, absl::FunctionRef<bool(std::string_view)> is_accepted);
 // Replaces `entries` with the contents of an encoded list of entries.
 [[nodiscard]] bool decode_entries(std::string_view bytes, std::vector<Entry>& entries);
 

@@ -72,6 +72,23 @@ bool is_well_formed(const Expression& expression) {
   return depth == 1;
 }
 
+void order_equality_operands(Expression& expression) {
+  const auto get_rank = [](const ExpressionNode& root) {
+    return root.kind == NodeKind::kValue ? 0 : root.kind == NodeKind::kConstant ? 2 : 1;
+  };
+  // The first node of each operand on the stack. An operand ends with its root.
+  absl::InlinedVector<ExpressionNode*, 8> starts;
+  for (ExpressionNode& node : expression.nodes) {
+    if (node.kind == NodeKind::kEqual || node.kind == NodeKind::kNotEqual) {
+      ExpressionNode* const right = starts.back();
+      if (get_rank(*(right - 1)) > get_rank(*(&node - 1)))
+        std::rotate(starts[starts.size() - 2], right, &node);
+    }
+    starts.push_back(&node);
+    starts.resize(starts.size() - node.get_operand_count());
+  }
+}
+
 ExpressionResult evaluate_expression(const Expression& expression, ResultReader read_result) {
   absl::InlinedVector<ExpressionResult, 8> stack;
   for (const ExpressionNode& node : expression.nodes) {

@@ -84,6 +84,10 @@ struct Expression {
 // True if the nodes of `expression` leave exactly one result, and never lack an operand.
 bool is_well_formed(const Expression& expression);
 
+// Gives the operands of each kEqual and kNotEqual in the well-formed `expression` the order in which Python
+// passes them to a library: a kValue first, and a kConstant last. Stored digests depend on this order.
+void order_equality_operands(Expression& expression);
+
 struct ExpressionResult {
   // kNone if the expression has a value.
   RejectReason failure = RejectReason::kNone;

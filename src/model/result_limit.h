@@ -9,12 +9,14 @@ namespace tideline {
 // kMaxResultBytes if `earlier_byte_count` bytes precede them.
 inline Verdict make_result_limit_rejection(size_t earlier_byte_count, std::string_view results) {
   OperationResult result;
-  for (Decoder decoder(results); decoder.read(result);) {
+  uint16_t failed_operation = 0;
+  for (Decoder decoder(results); decoder.read(result) && result.operation_index != kResultSourceIndex;) {
+    failed_operation = result.operation_index;
     if (earlier_byte_count + results.size() - decoder.get_remainder().size() > kMaxResultBytes) break;
   }
   return {.outcome = Outcome::kRejected,
           .reject_reason = RejectReason::kResultTooLarge,
-          .failed_operation = result.operation_index};
+          .failed_operation = failed_operation};
 }
 
 }  // namespace tideline

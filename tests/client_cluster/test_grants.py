@@ -67,15 +67,22 @@ def test_repeat_without_the_stored_reads_reports_the_commit_and_pays_once(cluste
     cluster.set_grant(["virginia/", "oregon/"], ["virginia/"])
     deposit_money(client, "virginia/cat")
     pay_order(client, "virginia/cat").require_commit()
-    repeat = pay_order(client, "virginia/cat")
+    # The commit has read the price, which the caller may no longer read.
+    cluster.set_grant(["virginia/"], ["virginia/"])
+    repeat = client.transact(
+        lambda transaction: transaction.add("virginia/cat", "balance", -10),
+        request_id="order of virginia/cat",
+        id_partition="virginia/cat",
+    )
     assert isinstance(repeat, IdConflict) and isinstance(repeat.stored_result, Committed)
+    for stored_result in (repeat.stored_result, client.look_up("virginia/cat", "order of virginia/cat")):
+        assert stored_result.has_expired_results
     assert client.execute(Transaction().get("virginia/cat", "balance")).require_commit().values[0] == 90
 
 
-def test_repeat_under_a_narrow_grant_returns_the_commit(cluster, client, request):
+def test_repeat_under_a_narrow_grant_returns_the_commit(cluster, client):
     cluster.set_grant(["virginia/", "oregon/"], ["virginia/"])
     deposit_money(client, "virginia/dan")
     pay_order(client, "virginia/dan").require_commit()
-    repeat = pay_order(client, "virginia/dan")
-    request.applymarker(pytest.mark.xfail(reason="bug 266: the node withholds the stored reads", strict=True))
-    assert isinstance(repeat, Committed)
+    assert isinstance(pay_order(client, "virginia/dan"), Committed)
+    assert client.execute(Transaction().get("virginia/dan", "balance")).require_commit().values[0] == 90

@@ -236,17 +236,6 @@ def test_denied_send_is_invalid_only_if_no_send_can_commit(client, start_node):
     assert len(node.sends) == 4
 
 
-def test_resend_with_equal_operands_is_a_duplicate(client, start_node, request):
-    """A resend through another library is a duplicate only if all keep the order of the operands."""
-    if request.config.getoption("library") == "python":
-        request.applymarker(pytest.mark.xfail(reason="bug 253: 5 == x is sent as x == 5", strict=True))
-    node = start_node()
-    client.connect(node)
-    guarded = make_operation("delete", "ann", "hold", guard=("equal", 5, ("read", 0)))
-    client.commit(make_operation("read", "ann", "limit"), guarded)
-    assert node.sends[0].operations[1].guard == proto.Expression(equal=[dict(constant=5), dict(result_of=0)])
-
-
 def test_oversized_request_is_invalid_without_a_send(client, start_node):
     node = start_node()
     client.connect(node)

@@ -1,6 +1,8 @@
 """The builders and the results, against a real cluster."""
 
+import grpc
 import pytest
+from driver import wait_until
 from operations import make_operation as op
 from scripted_node import proto
 
@@ -200,3 +202,26 @@ def test_snapshots(client):
     result = client.read_pinned("tokyo/shop-", "stock")
     assert sorted(result.pinned_rows) == [(shop, b"stock", value) for shop, value in zip(shops, values)]
     assert (sorted(result.partitions), result.sum) == (shops, [2 * MAX_INTEGER, 2, 1])
+
+
+@pytest.mark.parametrize("operator", ["equal", "not_equal"])
+def test_resend_with_equal_operands_is_a_duplicate(client, cluster, operator):
+    """The first send keeps the order of the operands, which Python reverses."""
+    handle, total = dict(result_of=0), dict(add=[dict(result_of=0), dict(constant=1)])
+    first_send = proto.Transaction(request_id=operator.encode(), resend_timeout_ms=120_000)
+    first_send.operations.add(kind=proto.Operation.GET, partition=b"operands", item=b"limit")
+    for left in (dict(constant=5), total):
+        first_send.operations.add(
+            kind=proto.Operation.DELETE, partition=b"operands", item=b"hold", guard={operator: [left, handle]}
+        )
+    client.commit(op("put", "operands", "limit", 5))
+    with grpc.insecure_channel(cluster.endpoints[0]) as channel:
+        execute = channel.unary_unary("/tideline.v1.Tideline/Execute", None, proto.Answer.FromString)
+        wait_until(lambda: execute(first_send.SerializeToString()).outcome == proto.COMMITTED)
+
+    def resend(constant):
+        guards = [(operator, left, ("read", 0)) for left in (constant, ("add", ("read", 0), 1))]
+        deletes = [op("delete", "operands", "hold", guard=guard) for guard in guards]
+        return client.execute(op("read", "operands", "limit"), *deletes, request_id=operator)
+
+    assert [resend(constant).outcome for constant in (5, 6)] == ["committed", "id_conflict"]

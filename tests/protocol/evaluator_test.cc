@@ -21,6 +21,26 @@ TEST_F(EvaluatorTest, OperationsSeeTheEarlierWritesOfTheirPiece) {
             "passed 0:5 2:7 5:'xyxy' 7:[b='xyxy']");
 }
 
+// Nodes of cluster version 5 compare only the operands' order as it was sent.
+TEST_F(EvaluatorTest, DigestIgnoresTheOrderOfEqualOperandsSinceVersion6) {
+  using enum NodeKind;
+  const std::string constant_first = encode(Expression{.nodes = {{kConstant, 5}, {kValue, 0}, {kEqual}}});
+  const std::string constant_last = encode(Expression{.nodes = {{kValue, 0}, {kConstant, 5}, {kEqual}}});
+  const auto send_request = [&](std::string_view request_id, const std::string& guard) {
+    Operation put = make_put("b", 1);
+    put.expressions = guard;
+    return run_piece({make_get("a"), put}, {.request_id = request_id}).summary;
+  };
+  store_integer("a", 5);
+  EXPECT_EQ(send_request("old", constant_first), "passed 0:5");
+  services.outbox.adopt_version(kVersion6);
+  EXPECT_EQ(send_request("old", constant_first), "stored 0:5");
+  EXPECT_EQ(send_request("old", constant_last), "id conflict");
+  EXPECT_EQ(send_request("new", constant_first), "passed 0:5");
+  EXPECT_EQ(send_request("new", constant_first), "stored 0:5");
+  EXPECT_EQ(send_request("new", constant_last), "stored 0:5");
+}
+
 TEST_F(EvaluatorTest, RejectionNamesItsOperationAndReasonAndWritesNothing) {
   store_integer("integer", 5);
   run_piece({make_operation(OperationKind::kPut, "bytes", Value::make_bytes("x"))});

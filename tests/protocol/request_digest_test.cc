@@ -5,6 +5,7 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "model/expression.h"
 #include "model/transaction.h"
 #include "protocol/request_id/stored_row.h"
 
@@ -50,6 +51,34 @@ TEST(RequestDigest, UnsaltedDigestTreatsAScanWithoutALimitAsOneOfAThousand) {
   EXPECT_TRUE(matches_request_digest(encode_operations(0), kUnsaltedDigest));
   EXPECT_FALSE(matches_request_digest(encode_operations(999), kUnsaltedDigest));
   EXPECT_FALSE(matches_request_digest(encode_operations(1000, -31), kUnsaltedDigest));
+}
+
+TEST(RequestDigest, CanonicalOrderChangesOnlyTheOperandsOfEqualities) {
+  using enum NodeKind;
+  // 7 != ((1 < $0) == $1) becomes ($1 == (1 < $0)) != 7.
+  Expression expression{
+      .nodes = {{kConstant, 7}, {kConstant, 1}, {kValue, 0}, {kLess}, {kValue, 1}, {kEqual}, {kNotEqual}}};
+  const std::string expected = encode(Expression{
+      .nodes = {{kValue, 1}, {kConstant, 1}, {kValue, 0}, {kLess}, {kEqual}, {kConstant, 7}, {kNotEqual}}});
+  for (int pass = 0; pass < 2; ++pass) {
+    order_equality_operands(expression);
+    EXPECT_EQ(encode(expression), expected);
+  }
+  EXPECT_EQ(compute_canonical_digest(encode_operations(), kSaltedDigest.salt).value, kSaltedDigest.value);
+}
+
+TEST(ResultSources, MustCoverEveryResult) {
+  const auto is_in_tokyo = [](std::string_view partition) { return partition.starts_with("tokyo/"); };
+  std::string results = encode(OperationResult{.operation_index = 1}, OperationResult{.operation_index = 2});
+  append_result_source(results, "tokyo/bob", 1);
+  EXPECT_FALSE(has_only_sources(results, is_in_tokyo));
+  std::string foreign_results = results;
+  append_result_source(foreign_results, "oregon/ann", 1);
+  EXPECT_FALSE(has_only_sources(foreign_results, is_in_tokyo));
+  append_result_source(results, "tokyo/cat", 1);
+  EXPECT_TRUE(has_only_sources(results, is_in_tokyo));
+  std::vector<OperationResult> decoded;
+  EXPECT_TRUE(decode_results(results, decoded) && decoded.size() == 2);
 }
 
 TEST(RequestRowValue, HasADigestOnlyInAPrimaryRow) {

@@ -75,7 +75,8 @@ class TestExecutor {
   EpochBuilder builder{{0, 1, 1}, {}};
   Executor executor{services.options, services.clock,    services.cluster_view,
                     services.tracker, services.counters, replica.reader,
-                    builder,          *services.memory,  /*digest_salt=*/1};
+                    builder,          *services.memory,  services.outbox.get_versions(),
+                    /*digest_salt=*/1};
 
  private:
   struct TestPiece;

@@ -59,7 +59,7 @@ Evaluation* Evaluator::try_evaluate_without_keys(PieceContent& content, const Lo
     return nullptr;
   for (const RequestRow& row : content.request_rows) record_absent_row(row);
   append_request_effects();
-  evaluation_->verdict.results = results_;
+  publish_results();
   evaluation_->effects = effects_.get_list();
   evaluation_->appended_byte_count = 0;
   return evaluation_;
@@ -116,7 +116,7 @@ bool Evaluator::run_piece() {
     if (!(is_computed ? run_computed_operation(operation) : run_operation(operation))) return false;
   }
   if (!finish_accesses()) return false;
-  evaluation_->verdict.results = results_;
+  publish_results();
   if (!observer_.check_readers()) return false;
   if (sole_partition != nullptr && content_->has_writes()) {
     KeyDeferral& key_deferral = evaluation_->key_deferral.emplace(KeyDeferral{sole_partition->table_hash});
@@ -405,12 +405,31 @@ bool Evaluator::add_result(const PieceOperation& read, std::string_view entries)
          observer_.reject_piece(RejectReason::kResultTooLarge, read.index);
 }
 
+void Evaluator::publish_results() {
+  if (content_->request_id.starts_with_guard && versions_.active >= kVersion6) {
+    const size_t result_bytes = results_.size();
+    std::string_view partition;
+    uint32_t result_count = 0;
+    for (const PieceOperation& read : content_->operations) {
+      if (read.kind != OperationKind::kGet && read.kind != OperationKind::kScan) continue;
+      if (result_count > 0 && read.partition != partition)
+        append_result_source(results_, partition, std::exchange(result_count, 0));
+      partition = read.partition;
+      ++result_count;
+    }
+    if (result_count > 0) append_result_source(results_, partition, result_count);
+    if (results_.size() > content_->max_result_bytes) results_.resize(result_bytes);
+  }
+  evaluation_->verdict.results = results_;
+}
+
 // Inlining specializes the encoder for the kind of each effect.
 [[gnu::flatten]] void Evaluator::append_request_effects() {
   const ShardRequestId& request_id = content_->request_id;
-  const RequestDigest digest = content_->has_primary_rows
-                                   ? compute_request_digest(request_id.digest_input, digest_salt_)
-                                   : RequestDigest();
+  const auto compute_digest =
+      versions_.active >= kVersion6 ? compute_canonical_digest : compute_request_digest;
+  const RequestDigest digest =
+      content_->has_primary_rows ? compute_digest(request_id.digest_input, digest_salt_) : RequestDigest();
   for (const RequestRow& row : get_claimed_request_rows()) {
     // EffectWriter recognizes a repeated partition by its address.
     const std::string_view partition = are_equal_bytes(row.partition_name.name, effects_.get_partition())

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "protocol/execution/escrow.h"
 #include "protocol/execution/keyless_evaluator.h"
 #include "protocol/execution/piece_loader.h"
@@ -20,10 +21,12 @@ class Evaluator {
   // `digest_salt` is a secret other than 0, with which new request rows store their digests. `read_clock`
   // returns the value of NodeKind::kNow, or none if that may be wrong.
   Evaluator(PieceLoader& loader, KeyObserver& observer, KeylessEvaluator keyless_evaluator,
-            uint32_t digest_salt, std::function<std::optional<uint64_t>()> read_clock)
+            const ClusterVersions& versions, uint32_t digest_salt,
+            std::function<std::optional<uint64_t>()> read_clock)
       : loader_(loader),
         observer_(observer),
         keyless_evaluator_(std::move(keyless_evaluator)),
+        versions_(versions),
         digest_salt_(digest_salt),
         read_clock_(std::move(read_clock)),
         range_reader_(observer, accesses_, expiry_.horizons) {}
@@ -66,6 +69,8 @@ class Evaluator {
     return !content.request_rows.empty() && !content.is_look_up &&
            expiry_.has_request_expired(content.request_id);
   }
+  // Completes the results of a piece that has passed.
+  void publish_results();
   void record_absent_row(const RequestRow& row);
   void append_request_effects();
   void append_effect(const Key& key, Effect effect);
@@ -73,6 +78,7 @@ class Evaluator {
   PieceLoader& loader_;
   KeyObserver& observer_;
   KeylessEvaluator keyless_evaluator_;
+  const ClusterVersions& versions_;
   const uint32_t digest_salt_;
   const std::function<std::optional<uint64_t>()> read_clock_;
   ExpiryCheck expiry_;

@@ -8,7 +8,7 @@ namespace tideline {
 
 Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const ClusterView& cluster_view,
                    DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
-                   NodeMemory& memory, uint32_t digest_salt)
+                   NodeMemory& memory, const ClusterVersions& versions, uint32_t digest_salt)
     : options_(options),
       clock_(clock),
       builder_(builder),
@@ -18,7 +18,7 @@ Executor::Executor(const ProtocolOptions& options, WorkerClock& clock, const Clu
       scan_loader_(reader, load_budget_),
       piece_loader_(overlay_, reader, scan_loader_, load_budget_),
       observer_(builder.get_shard(), options, clock, tracker, cluster_view, overlay_, write_sets_),
-      evaluator_(piece_loader_, observer_, KeylessEvaluator(overlay_, reader), digest_salt,
+      evaluator_(piece_loader_, observer_, KeylessEvaluator(overlay_, reader), versions, digest_salt,
                  [this] { return read_time(); }),
       hot_partitions_(cluster_view.get_hot_partitions(builder.get_shard())),
       scheduler_(options, clock, cluster_view, counters, overlay_, evaluator_, piece_loader_, load_budget_,

@@ -15,7 +15,7 @@ class Executor {
   // Records go into the open epoch of `builder`. `digest_salt` is as in Evaluator.
   Executor(const ProtocolOptions& options, WorkerClock& clock, const ClusterView& cluster_view,
            DurabilityTracker& tracker, Counters& counters, StoreReader& reader, EpochBuilder& builder,
-           NodeMemory& memory, uint32_t digest_salt);
+           NodeMemory& memory, const ClusterVersions& versions, uint32_t digest_salt);
 
   // The piece is postponed until `start_time`, and aborted at `deadline`.
   void submit_piece(std::unique_ptr<Piece> piece, Time start_time, Time deadline);

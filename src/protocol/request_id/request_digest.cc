@@ -4,8 +4,10 @@
 
 #include <array>
 #include <bit>
+#include <deque>
 
 #include "base/hash.h"
+#include "model/expression.h"
 #include "model/transaction.h"
 
 namespace tideline {
@@ -34,9 +36,29 @@ RequestDigest compute_request_digest(std::string_view operations, uint32_t salt)
   return {std::bit_cast<uint64_t>(hash), salt};
 }
 
+RequestDigest compute_canonical_digest(std::string_view operations, uint32_t salt) {
+  std::vector<Operation> decoded;
+  if (operations.find(char{Operation::kExpressionMarker}) == std::string_view::npos ||
+      !decode(operations, decoded))
+    return compute_request_digest(operations, salt);
+  std::deque<std::string> buffers;
+  for (Operation& operation : decoded) {
+    if (operation.expressions.empty()) continue;
+    std::string& buffer = buffers.emplace_back();
+    const bool is_valid = visit_expressions(operation.expressions, [&](Expression expression) {
+      order_equality_operands(expression);
+      append_encoded(buffer, expression);
+      return true;
+    });
+    if (is_valid) operation.expressions = buffer;
+  }
+  return compute_request_digest(encode(decoded), salt);
+}
+
 bool matches_request_digest(std::string_view operations, const RequestDigest& stored) {
-  return stored.value == (stored.salt == 0 ? compute_unsalted_digest(operations)
-                                           : compute_request_digest(operations, stored.salt).value);
+  if (stored.salt == 0) return stored.value == compute_unsalted_digest(operations);
+  return stored.value == compute_request_digest(operations, stored.salt).value ||
+         stored.value == compute_canonical_digest(operations, stored.salt).value;
 }
 
 }  // namespace tideline

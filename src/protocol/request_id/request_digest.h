@@ -15,6 +15,9 @@ struct RequestDigest {
 
 // `operations` is the encoding of Transaction::operations, and `salt` is not 0.
 RequestDigest compute_request_digest(std::string_view operations, uint32_t salt);
+// Like compute_request_digest, after order_equality_operands. Nodes of cluster version 5 do not recognize the
+// result.
+RequestDigest compute_canonical_digest(std::string_view operations, uint32_t salt);
 // Compares by the function and the salt that `stored` was computed with.
 bool matches_request_digest(std::string_view operations, const RequestDigest& stored);
 

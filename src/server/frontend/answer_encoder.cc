@@ -135,8 +135,7 @@ void AnswerEncoder::set_answer(uint64_t tag, const Answer& answer, AnswerForm fo
   results_.clear();
   result_sizes_.clear();
   stamp_.clear();
-  Verdict verdict = answer.verdict;
-  while (verdict.outcome == Outcome::kIdConflict) verdict = get_stored_verdict(verdict);
+  const Verdict verdict = find_innermost_verdict(answer.verdict);
   if (answer.clock != 0) token_ = token_codec_.encode_token(answer.clock);
   page_kind_ = verdict.outcome == Outcome::kSnapshot ? form.page_kind : std::nullopt;
   lacks_results_ = verdict.results == kExpiredResults || (form.withholds_results && !verdict.results.empty());

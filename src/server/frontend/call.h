@@ -86,7 +86,10 @@ class Call {
   // These implement the methods of AnswerSink.
   absl::Status check_permissions(const Transaction& transaction);
   ClientName describe_client() const { return make_client_name(access_.caller, context_.peer()); }
-  bool may_read_all_partitions() const { return access_.status.ok() && access_.may_read(""); }
+  bool may_read_results(std::string_view results) const {
+    const auto may_read = [this](std::string_view partition) { return access_.may_read(partition); };
+    return access_.status.ok() && (may_read("") || has_only_sources(results, may_read));
+  }
 
   CallEnvironment& environment_;
   grpc::ServerContext context_;

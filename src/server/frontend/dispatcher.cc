@@ -361,8 +361,10 @@ void Dispatcher::write_bounded_answer(const PendingSend& send, const Answer& ans
                               !is_short_of_buffers();
   // A duplicate has the results of this send's own operations.
   const bool is_of_other_request = send.is_look_up || answer.verdict.outcome == Outcome::kIdConflict;
-  const AnswerForm form{.page_kind = send.has_operations ? std::nullopt : std::optional(send.page_kind),
-                        .withholds_results = is_of_other_request && !send.sink->may_see_stored_results()};
+  const AnswerForm form{
+      .page_kind = send.has_operations ? std::nullopt : std::optional(send.page_kind),
+      .withholds_results = is_of_other_request && !send.sink->may_see_stored_results(
+                                                      find_innermost_verdict(answer.verdict).results)};
   if (fits) return write_answer(send.tag, answer, *send.sink, form);
   statistics_.dropped_results.add_amount(1);
   if (answer.is_final) write_answer(send.tag, make_dropped_result_answer(answer.verdict), *send.sink);

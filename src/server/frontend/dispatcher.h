@@ -32,8 +32,8 @@ class AnswerSink {
   virtual absl::Status authorize_transaction(const Transaction& transaction) = 0;
   // Makes the next authorize_transaction apply the current rules and the expiry of the caller's certificate.
   virtual void refresh_authorization() = 0;
-  // False if the caller may not read the results of other requests, whose partitions are not stored.
-  virtual bool may_see_stored_results() const = 0;
+  // False if the caller may not read `results`, the Verdict::results of another request.
+  virtual bool may_see_stored_results(std::string_view results) const = 0;
   // True once the client has cancelled the call, its deadline has passed or its connection has closed.
   virtual bool is_abandoned() const = 0;
   virtual SendWindow& get_window() = 0;

@@ -205,7 +205,7 @@ class StreamCall final : public Call, private AnswerSink {
     return check_permissions(transaction);
   }
   void refresh_authorization() override { refresh_access(); }
-  bool may_see_stored_results() const override { return may_read_all_partitions(); }
+  bool may_see_stored_results(std::string_view results) const override { return may_read_results(results); }
   bool is_abandoned() const override { return state_ == State::kClosed; }
   SendWindow& get_window() override { return window_; }
   ReadPacer* get_read_pacer() override { return &pacer_; }

@@ -97,7 +97,7 @@ class UnaryCall final : public Call, private AnswerSink {
     return check_permissions(transaction);
   }
   void refresh_authorization() override { refresh_access(); }
-  bool may_see_stored_results() const override { return may_read_all_partitions(); }
+  bool may_see_stored_results(std::string_view results) const override { return may_read_results(results); }
   bool is_abandoned() const override { return is_cancelled(); }
   SendWindow& get_window() override { return environment_.unary_window; }
   bool accepts_provisional_answers() const override { return false; }
