@@ -110,8 +110,7 @@ type feedReader struct {
 	askedNodes map[feedTarget]bool
 	// Since the last stream, or the last list before the timeout. A later list counts for all nodes.
 	nodeAttemptCount int
-	// startWallTime is checked against a node's clock, because the consumer's own may be wrong.
-	startTime, startWallTime time.Time
+	startTime        time.Time
 }
 
 // errRedirected ends the stream of a node that has named the archivers.
@@ -119,14 +118,11 @@ var errRedirected = errors.New("the node has named the archivers")
 
 func (r *feedReader) readBatches(ctx context.Context) error {
 	lastStreamTime := time.Now()
-	r.startTime, r.startWallTime = lastStreamTime, lastStreamTime
+	r.startTime = lastStreamTime
 	var failedCursor []byte
 	for r.client.getStopError(ctx) == nil {
 		clusterID, nodes := r.client.listFeedTargets()
-		r.request.ClusterId, r.request.StartTime, r.request.StartAgeMs = clusterID, 0, 0
-		if len(r.request.Cursor) == 0 && !r.request.FromOldest {
-			r.request.StartTime, r.request.StartAgeMs = uint64(r.startWallTime.UnixMicro()), uint64(time.Since(r.startTime).Milliseconds())
-		}
+		r.request.ClusterId = clusterID
 		target, hasTarget := r.takeTarget(nodes)
 		if !hasTarget {
 			time.Sleep(feedRetryDelay)
@@ -250,9 +246,7 @@ func (r *feedReader) readStream(ctx context.Context, target feedTarget, handleBa
 		}
 		if len(batch.ServerAddresses) > 0 {
 			r.archivers = append(batch.ServerAddresses, r.archivers...)
-			if batch.NodeTime != 0 {
-				r.correctStartTime(time.UnixMicro(int64(batch.NodeTime)))
-			}
+			r.setStartTime(batch.NodeTime)
 			return errRedirected
 		}
 		if !bytes.Equal(batch.Cursor, r.request.Cursor) {
@@ -290,12 +284,9 @@ func decodeFeedChange(message *pb.FeedChange) FeedChange {
 	return change
 }
 
-// The node read its clock between the request and the response. A start time outside the resulting range
-// is wrong, and the lower bound replaces it, which skips no transaction.
-func (r *feedReader) correctStartTime(nodeTime time.Time) {
-	minTime := nodeTime.Add(-time.Since(r.startTime))
-	maxTime := nodeTime.Add(-time.Duration(r.request.StartAgeMs) * time.Millisecond)
-	if r.startWallTime.Before(minTime) || r.startWallTime.After(maxTime) {
-		r.startWallTime = minTime
+// The node read its clock before the batch arrived, so no delay makes the start late.
+func (r *feedReader) setStartTime(nodeTimeUs uint64) {
+	if ageUs := uint64(time.Since(r.startTime).Microseconds()); r.request.StartTime == 0 && nodeTimeUs > ageUs {
+		r.request.StartTime = nodeTimeUs - ageUs
 	}
 }

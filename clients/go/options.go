@@ -2,9 +2,7 @@ package tideline
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"os"
 	"time"
 
 	pb "tideline.example/tideline/tidelinepb"
@@ -46,24 +44,6 @@ func (o *Options) applyDefaults() error {
 	}
 	o.FailoverTimeout = minDuration(o.FailoverTimeout, maxTimeout)
 	return nil
-}
-
-// LoadTLSConfig reads the PEM files that `tideline certificates` creates. The result trusts only that authority.
-// A node's certificate must name the host of its endpoint, or ServerName if the caller sets that.
-func LoadTLSConfig(caFile, certificateFile, keyFile string) (*tls.Config, error) {
-	authority, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, fmt.Errorf("tideline: caFile: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("tideline: caFile %q has no PEM certificate", caFile)
-	}
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("tideline: certificateFile %q and keyFile %q: %w", certificateFile, keyFile, err)
-	}
-	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}}, nil
 }
 
 // A RequestOption configures one call of Client.Execute.

@@ -144,7 +144,7 @@ func (c *Client) dialChannel(
 	// The package credentials/insecure is newer than the gRPC of Debian 12.
 	security := grpc.WithInsecure()
 	if config := c.options.TLS; config != nil {
-		security = grpc.WithTransportCredentials(credentials.NewTLS(config))
+		security = grpc.WithTransportCredentials(credentials.NewTLS(reloadTLSConfig(config)))
 	}
 	return grpc.DialContext(ctx, "passthrough:///"+name, security, grpc.WithContextDialer(dial))
 }

@@ -12,13 +12,17 @@
 
 namespace tideline::client {
 
-// Paths of PEM files. The certificate and the key authenticate the client.
+// Paths of PEM files, which are read again for each connection. The certificate and the key authenticate the
+// client.
 struct TlsOptions {
+  // A line revoked_serial=HEX in it refuses the server with that certificate.
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
   // The name that server certificates must have. Empty means the host of each endpoint.
   std::string server_name;
+  // Further refused servers, as in a cluster file, in upper case and without colons or leading zeros.
+  std::vector<std::string> revoked_serials;
 };
 
 struct ClientOptions {

@@ -1,4 +1,4 @@
-# Closing a client waits for a write to a paused node
+# Bug 267: closing a client waits for a write to a paused node
 
 **Found by** earlier reviews (models).
 
@@ -6,11 +6,10 @@
 
 **Cause.** gRPC cannot cancel a write that waits for TCP, and ends it only at `TCP_USER_TIMEOUT`.
 
-**Fix.** C++ shuts the socket down, which then took 0.04 s. It finds the socket by its descriptor and `SO_COOKIE`, since gRPC may have closed it. grpcio has no access to its sockets, so Python's `Client.close` leaves the wait to the client's thread once the requests have ended, and took 0.5 s. A `fork` waits for that thread, which took 8.5 s.
+**Fix.** Both libraries shut the socket down. C++ finds it by its descriptor and `SO_COOKIE`, since gRPC may have closed it. In Python, channelz gives the two addresses of a write that has outlasted its call by 0.1 s, and the library looks for them among the process's descriptors.
 
-`AsyncClient.close` still awaits the write, without blocking its event loop. An operation that outlived the loop would log errors and break a later `fork`.
-This is known issue 267, and `test_async_close_does_not_wait_for_a_blocked_write` is expected to fail. It replaces the write by one that outlasts its cancellation.
+A wrong guess was that grpcio has no access to its sockets. The first fix therefore left the wait to the thread of `Client`, which a `fork` then waited for, and could not help `AsyncClient`. That code is gone.
 
-**Test.** `ChannelSocketTest`, and `test_close_does_not_wait_for_a_blocked_write`.
+**Tests.** `ChannelSocketTest`, `test_close_ends_a_blocked_write` and `test_async_close_ends_a_blocked_write`. The last two block a real write behind a proxy. Their predecessors replaced the write by a stub, which no shutdown can end.
 
-**Cost.** None.
+**Cost.** Python uses the channelz functions of `grpc._cython.cygrpc`, as the package `grpcio-channelz` does.

@@ -3,18 +3,26 @@
 ## The start
 
 A feed without a cursor promises what follows its call. Testers showed that it skipped 5 s for each silent archiver, and in Python and TypeScript everything before the first iteration.
-Only the last option was built, so the others have no measurements.
+The last two options were built.
 
 | Option | Why not |
 |---|---|
 | The library first reads a `FRESH` token | That read also waits for a failover or an outage, and skips what commits meanwhile. It needs a key within the grant, or one of the cluster's 128 pins. `readFeed` in TypeScript cannot wait for it. |
 | A node's list of archivers carries a cursor | A paused node skips 5 s, as a paused archiver did. |
 | The request has its age, which the archiver subtracts | It misses the time that the request spends in the socket of a paused archiver. |
-| The library restarts the stream, as long before the first cursor as the call is old | It needs no wall clock, but every feed would start a round trip early, and repeat commits from before its call. |
-| The request has its age and the consumer's wall clock (chosen) | The age bounds the start from above, and the age plus 10 s from below. The wall clock only selects within that range. |
+| The library restarts the stream, as long before the first cursor as the call is old | That cursor comes from a fresh read, so every feed would start a round trip between continents early. |
+| A node remembers the lowest resolved clock of each instant | It needs no clock, but starts as early as the slowest shard is behind: every feed would repeat the commits before its call. |
+| The request has its age and the consumer's wall clock, which a node's may correct | Three testers broke it, with a slow consumer, a fast node, and both with a paused archiver. Trusting either clock was a wrong guess. |
+| A node sends the cluster's time, and the library subtracts the call's age at its arrival (chosen) | The node read that time before the arrival, so each delay only makes the start earlier. It removed a field, and the wall clock from five libraries. |
 
-With correct clocks, the start is exact to their error. With a wrong one, it is at most 10 s early, or late by the time that the last request waited.
-Trusting the consumer's clock was a wrong guess: one that was 8 s behind repeated history. So was trusting the node that names the archivers: one that was 30 s ahead skipped transactions. The libraries now check their own time against that node's, which it sends only while its clock agrees with the cluster time.
+The node's time is not its own clock. Each peer already reports the highest clock that it follows, and the node takes the lowest of those, in the middle of their round trips, and its own.
+The median of the sites would be up to 1 s early while one fast clock leads the stamps, and its lower bound 45 to 80 ms early at all times, which is more than a commit takes.
+
+**What no design can do.** A call is an instant at the consumer, which the cluster learns only within a round trip. Without trusting the consumer's clock, a start is therefore either late or early by up to that time. This one is early, by the answer's travel time.
+A commit that the consumer knows of was confirmed at least that long ago, so it is repeated only if the list is delayed more than the commit took.
+
+**Clock steps.** The subtraction assumes that the cluster's time did not step forward between the call and the node's answer, which is normally a few milliseconds. After a corrected jump of most clocks, the stamps are ahead of the time and almost stand still.
+The archiver then adds that lead, less 1 s, which it measures against a node. Such a feed skips nothing, but repeats up to a million commits of each shard.
 
 ## Slow links
 

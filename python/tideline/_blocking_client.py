@@ -17,7 +17,7 @@ from ._dispatcher import Dispatcher
 from ._feed import FeedBatch, FeedOptions
 from ._interactive import Attempt, InteractiveTransaction, run_without_loop
 from ._options import ClientOptions, IdScope
-from ._process import check_grpc_usable, is_grpc_usable, record_closing_thread
+from ._process import check_grpc_usable, is_grpc_usable
 from ._request import ProvisionalCallback, Request, RequestKind, RollbackCallback, Submission, run_callback
 from ._result import Result, SnapshotResult
 from ._snapshot import PinnedSnapshot, make_snapshot_submission
@@ -28,8 +28,6 @@ T = TypeVar("T")
 # The client's thread takes this long only if a callback blocks, or if a signal handler that calls close has
 # interrupted the holder of a lock. It then completes the close later.
 _CLOSE_TIMEOUT = 15
-# grpcio cannot cancel a write that waits for TCP, and ends it within 10 s. close waits for it this long.
-_WRITE_CLOSE_TIMEOUT = 0.5
 
 
 class _RequestFuture(Future[Any]):
@@ -86,11 +84,7 @@ class Client:
         # The loop is closed if this is not the first call.
         with contextlib.suppress(RuntimeError):
             self._loop.call_soon_threadsafe(self._close_event.set)
-        deadline = time.monotonic() + _CLOSE_TIMEOUT
-        while self._thread.is_alive() and time.monotonic() < deadline:
-            self._thread.join(_WRITE_CLOSE_TIMEOUT)
-            if self._dispatcher.is_close_blocked():
-                return record_closing_thread(self._thread)
+        self._thread.join(_CLOSE_TIMEOUT)
 
     def execute(
         self,

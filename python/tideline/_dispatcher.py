@@ -34,7 +34,7 @@ _PINNED_KINDS = (RequestKind.PINNED_READ, RequestKind.PIN_RENEWAL)
 
 
 class Dispatcher:
-    """It runs on the event loop, except __init__, make_feed_reader, get_deadline and is_close_blocked."""
+    """It runs on the event loop, except __init__, make_feed_reader and get_deadline."""
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
         self.budget = PendingBudget(options)
@@ -49,7 +49,7 @@ class Dispatcher:
         self._last_tag = 0
         # Among all final answers. Later writes are stamped above it.
         self._highest_token = b""
-        self._is_closed = self._has_ended_requests = False
+        self._is_closed = False
         # There is no timer per request: all requests are scanned when the earliest deadline may have passed.
         self._expiry_time = math.inf
         self._expiry_timer: asyncio.TimerHandle | None = None
@@ -103,15 +103,10 @@ class Dispatcher:
                 reader.close_stream()
         for request in list(self._active_requests):
             self._end_unsettled(request, "the client was closed")
-        self._has_ended_requests = True
         await self._endpoints.close_streams()
         # The callback that has resumed this task still refers to gRPC objects, which a fork must not inherit.
         await asyncio.sleep(0)
         record_client_close()
-
-    def is_close_blocked(self) -> bool:
-        """Return whether close_dispatcher has ended all requests, and waits for a write."""
-        return self._has_ended_requests and self._endpoints.is_writing()
 
     def has_requests(self) -> bool:
         return bool(self._active_requests)

@@ -109,7 +109,7 @@ class Listener(Protocol):
 
 
 class EndpointSet:
-    """All methods but the constructor, list_feed_targets and is_writing run on the event loop."""
+    """All methods but the constructor and list_feed_targets run on the event loop."""
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions, listener: Listener) -> None:
         self._directory = NodeDirectory(addresses, options)
@@ -166,9 +166,6 @@ class EndpointSet:
             if e is not self.current and self._is_confirming(e, now) and e.is_writable()
         ]
         return random.choice(others) if others else None
-
-    def is_writing(self) -> bool:
-        return any(stream.is_writing() for stream in self._streams_by_task.copy().values())
 
     async def close_streams(self) -> None:
         if self._update_timer is not None:
@@ -344,7 +341,7 @@ class EndpointSet:
         if endpoint.stream is not None or now < endpoint.next_connect_time or self._is_idle:
             return
         endpoint.stream = Stream(
-            self._channel_factory.open_channel(endpoint.address),
+            *self._channel_factory.open_channel(endpoint.address),
             partial(self._handle_description, endpoint),
             self._listener.send_queued_requests,
             partial(self._handle_answers, endpoint),

@@ -16,6 +16,7 @@ from ._options import ClientOptions
 from ._process import is_grpc_usable, record_client_close, record_grpc_object
 from ._result import Value
 from ._stream import ChannelFactory
+from ._tls import RevokedServerError
 from ._transaction import Bytes
 from ._wire import encode_text
 from .v1 import feed_pb2 as proto
@@ -124,7 +125,7 @@ class FeedReader:
         check_open: Callable[[], None],
     ) -> None:
         check_open()
-        self._start_wall_time_us, self._start_time = time.time_ns() // 1000, time.monotonic()
+        self._start_time = time.monotonic()
         self._list_targets = list_targets
         self._timeout = client_options.timeout
         self._silence_timeout = min(_MAX_BATCH_INTERVAL + client_options.failover_timeout, _MAX_BATCH_TIMEOUT)
@@ -175,6 +176,8 @@ class FeedReader:
                 if has_batch and error.code() == grpc.StatusCode.UNAVAILABLE:
                     is_repeated, failed_cursor = failed_cursor == self._request.cursor, self._request.cursor
                 failure = "the server is silent" if is_silent else error.details()
+            except RevokedServerError as error:
+                failure = str(error)
             finally:
                 self.close_stream()
             # A stream that fails again at the same cursor does not restart the timeout.
@@ -217,9 +220,6 @@ class FeedReader:
             self._check_open()
             cluster_id, nodes = self._list_targets(loop)
             request.cluster_id, self._node_count = cluster_id or "", len(nodes)
-            has_start = request.cursor or request.from_oldest
-            request.start_time = 0 if has_start else self._start_wall_time_us
-            request.start_age_ms = 0 if has_start else int((time.monotonic() - self._start_time) * 1000)
             if self._archivers:
                 yield NodeAddress(self._archivers.popleft())
             elif node := next((node for node in nodes if node not in asked_nodes), None):
@@ -234,15 +234,14 @@ class FeedReader:
         timeout = min(_BATCH_TIMEOUT_FACTOR * wait, _MAX_BATCH_TIMEOUT)
         self._batch_timeout = max(self._silence_timeout, timeout)
 
-    def _correct_start_time(self, node_time_us: int) -> None:
-        # The node read its clock between the request and the response. A start time outside the resulting
-        # range is wrong, and the lower bound replaces it, which skips no transaction.
-        min_time_us = max(node_time_us - int((time.monotonic() - self._start_time) * 1e6), 0)
-        if not min_time_us <= self._start_wall_time_us <= node_time_us - 1000 * self._request.start_age_ms:
-            self._start_wall_time_us = min_time_us
+    def _set_start_time(self, node_time_us: int, arrival_time: float) -> None:
+        # The node read its clock before the batch arrived, so no delay makes the start late.
+        age_us = int((arrival_time - self._start_time) * 1e6)
+        if not self._request.start_time and node_time_us > age_us:
+            self._request.start_time = node_time_us - age_us
 
     def _read_stream(self, address: NodeAddress) -> Iterator[proto.FeedBatch]:
-        channel = self._channel_factory.open_feed_channel(address)
+        channel, peer = self._channel_factory.open_feed_channel(address)
         method = channel.unary_stream(
             "/tideline.v1.Feed/ReadFeed", proto.FeedRequest.SerializeToString, proto.FeedBatch.FromString
         )
@@ -251,21 +250,28 @@ class FeedReader:
         record_grpc_object(call)
         self._channel = channel
         # The first batch is always small.
-        timeout = self._silence_timeout
+        timeout, is_checked = self._silence_timeout, False
         while True:
             timer, wait_start = threading.Timer(timeout, call.cancel), time.monotonic()
             timer.start()
             try:
                 batch = next(call, None)
+            except grpc.RpcError as error:
+                if error.code() in _PERMANENT_KINDS and not is_checked:
+                    peer.check_certificate()
+                raise
             finally:
                 timer.cancel()
             if batch is None:
                 return
+            arrival_time = time.monotonic()
+            if not is_checked:
+                peer.check_certificate()
+                is_checked = True
             if batch.server_addresses:
-                if batch.node_time:
-                    self._correct_start_time(batch.node_time)
+                self._set_start_time(batch.node_time, arrival_time)
                 return self._archivers.extendleft(reversed(batch.server_addresses))
             if batch.cursor != self._request.cursor:
-                self._adapt_batch_timeout(time.monotonic() - wait_start)
+                self._adapt_batch_timeout(arrival_time - wait_start)
             yield batch
             timeout = self._batch_timeout

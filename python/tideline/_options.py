@@ -28,8 +28,9 @@ class IdScope(Enum):
 
 @dataclass(frozen=True)
 class TlsOptions:
-    """Paths of PEM files. The certificate and the key authenticate the client."""
+    """Paths of PEM files, which are read again for each connection. The last two authenticate the client."""
 
+    # A line revoked_serial=HEX in it refuses the server with that certificate.
     ca_file: str | PathLike[str]
     certificate_file: str | PathLike[str]
     key_file: str | PathLike[str]

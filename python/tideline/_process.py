@@ -15,7 +15,6 @@ from collections.abc import Iterator
 _POLL_VARIABLE = "GRPC_POLL_STRATEGY"
 
 _grpc_objects: weakref.WeakSet[object] = weakref.WeakSet()
-_closing_threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 _has_grpc_garbage = False
 _had_grpc_objects = False
 _is_grpc_inherited = False
@@ -51,11 +50,6 @@ def record_client_close() -> None:
     _has_grpc_garbage = True
 
 
-def record_closing_thread(thread: threading.Thread) -> None:
-    """A fork waits for `thread`, which still has gRPC objects of a closed client."""
-    _closing_threads.add(thread)
-
-
 def is_grpc_usable() -> bool:
     return not _is_grpc_inherited and not sys.is_finalizing()
 
@@ -72,8 +66,6 @@ def check_grpc_usable() -> None:
 
 def _prepare_fork() -> None:
     global _has_grpc_garbage, _had_grpc_objects
-    for thread in list(_closing_threads):
-        thread.join()
     # The objects of a closed client have reference cycles.
     if _has_grpc_garbage and _grpc_objects:
         gc.collect()

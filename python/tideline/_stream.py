@@ -6,18 +6,22 @@ It opens only after a Describe call on that connection has returned the expected
 import asyncio
 import contextlib
 import socket
+import uuid
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import grpc
 
+from ._connection import list_address_pairs, shut_down_sockets
 from ._node_directory import ClusterIdError, NodeAddress
 from ._options import TlsOptions
 from ._process import record_grpc_object, select_poller
+from ._tls import Peer, RevokedServerError, TlsFiles
 from .v1 import tideline_pb2 as proto
 
 _WRITE_ERRORS = (grpc.aio.BaseError, grpc.RpcError, asyncio.InvalidStateError)
+# A write that outlasts the end of its call by this long is blocked.
+_WRITE_CANCEL_TIMEOUT = 0.1
 
 DescriptionCallback = Callable[[proto.ClusterDescription], None]
 
@@ -45,34 +49,31 @@ class ChannelFactory:
             ("grpc.keepalive_time_ms", 600_000),
             ("grpc.keepalive_timeout_ms", 10_000),
         ]
-        self._credentials = None
         self._server_name = None if tls is None else tls.server_name
-        if tls is not None:
-            paths = (tls.ca_file, tls.key_file, tls.certificate_file)
-            contents = [Path(path).read_bytes() for path in paths]
-            # Without root certificates, gRPC would trust those of the system.
-            if not all(contents):
-                raise ValueError(f"TLS file '{paths[contents.index(b'')]}' is empty")
-            self._credentials = grpc.ssl_channel_credentials(*contents)
+        self._tls_files = None if tls is None else TlsFiles(tls)
 
-    def open_channel(self, address: NodeAddress) -> grpc.aio.Channel:
+    def open_channel(self, address: NodeAddress) -> tuple[grpc.aio.Channel, Peer]:
         return self._open_channel(grpc.aio, address, 32 << 20)
 
-    def open_feed_channel(self, address: NodeAddress) -> grpc.Channel:
-        """Return a blocking channel without a receive limit."""
+    def open_feed_channel(self, address: NodeAddress) -> tuple[grpc.Channel, Peer]:
+        """The channel is blocking, and has no receive limit."""
         return self._open_channel(grpc, address, -1)
 
-    def _open_channel(self, grpc_module: Any, address: NodeAddress, max_response_bytes: int) -> Any:
+    def _open_channel(
+        self, grpc_module: Any, address: NodeAddress, max_response_bytes: int
+    ) -> tuple[Any, Peer]:
         arguments = [*self._arguments, ("grpc.max_receive_message_length", max_response_bytes)]
         # Without TLS, too, this sets the authority of the calls.
         if name := self._server_name or address.authority:
             arguments = [*arguments, ("grpc.ssl_target_name_override", name)]
+        # gRPC ignores the query, by which channelz tells this channel from others.
+        peer = Peer(f"{_make_channel_target(address.target)}?{uuid.uuid4()}")
         with select_poller():
-            if self._credentials is None:
-                return grpc_module.insecure_channel(address.target, arguments)
-            return grpc_module.secure_channel(
-                _make_channel_target(address.target), self._credentials, arguments
-            )
+            if self._tls_files is None:
+                return grpc_module.insecure_channel(peer.target, arguments), peer
+            credentials, revoked_serials = self._tls_files.reload_credentials()
+            channel = grpc_module.secure_channel(peer.target, credentials, arguments)
+            return channel, peer._replace(revoked_serials=revoked_serials)
 
 
 def _find_grpc_tasks() -> set[asyncio.Task[Any]]:
@@ -109,6 +110,7 @@ class Stream:
     def __init__(
         self,
         channel: grpc.aio.Channel,
+        peer: Peer,
         on_description: DescriptionCallback,
         on_writable: Callable[[], None],
         on_answers: Callable[[proto.AnswerBatch], None],
@@ -120,6 +122,7 @@ class Stream:
         """
         self.is_open = False
         self._is_cancelled = False
+        self._peer = peer
         self._on_writable = on_writable
         self._on_answers = on_answers
         self._on_end = on_end
@@ -131,9 +134,6 @@ class Stream:
 
     def is_writable(self) -> bool:
         return self.is_open and self._write_task is None
-
-    def is_writing(self) -> bool:
-        return self._write_task is not None
 
     def write_batch(self, batch: bytes) -> None:
         """Send an encoded ExecuteBatch. The stream must be writable."""
@@ -161,6 +161,7 @@ class Stream:
             call.cancel()
         if not isinstance(description, proto.ClusterDescription) or not description.cluster_id:
             raise ClusterIdError("the node sent a malformed ClusterDescription")
+        self._peer.check_certificate()
         on_description(description)
 
     async def _run_call(self, channel: grpc.aio.Channel) -> None:
@@ -170,7 +171,8 @@ class Stream:
         except grpc.aio.AioRpcError as error:
             cause = error.details() or error.code().name
             is_denied = error.code() in (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
-        except ClusterIdError as error:
+            is_denied = is_denied and not self._peer.find_certificate_error()
+        except (ClusterIdError, RevokedServerError) as error:
             cause = str(error)
         except asyncio.CancelledError:
             # A cancelled task keeps its traceback, and so the call and its connection, until the next
@@ -181,11 +183,21 @@ class Stream:
             self.is_open = False
             if not self._is_cancelled:
                 self._on_end(cause, is_denied)
+            await self._end_blocked_write()
             await channel.close()
             # grpcio logs an error if an operation completes after its event loop has closed.
             if self._write_task is not None:
                 self._grpc_tasks.add(self._write_task)
             await asyncio.gather(*self._grpc_tasks, return_exceptions=True)
+
+    async def _end_blocked_write(self) -> None:
+        """grpcio cannot cancel a write that waits for TCP, as it does at a paused node."""
+        if self._write_task is not None:
+            await asyncio.wait([self._write_task], timeout=_WRITE_CANCEL_TIMEOUT)
+        if self._write_task is not None and not self._write_task.done():
+            # Without access to the socket, the write ends at TCP_USER_TIMEOUT.
+            with contextlib.suppress(OSError, KeyError):
+                shut_down_sockets(list_address_pairs(self._peer.target))
 
     async def _read_answers(self) -> None:
         await self._connection_task

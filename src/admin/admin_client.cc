@@ -104,7 +104,7 @@ void set_memberships(const Topology& topology, std::vector<NodeReport>& reports)
 AdminClient::AdminClient(const ClusterConfig& config, const std::string& identity)
     : cluster_id_(config.cluster_id),
       topology_(config.make_topology()),
-      credentials_(make_admin_credentials(config.tls_directory, identity)) {
+      credentials_(make_admin_credentials(config.tls_directory, identity, config.access)) {
   for (const NodeConfig& node : config.nodes) {
     nodes_.push_back({node.name, config.sites[node.site].name, node.client.advertised.to_string()});
   }

@@ -22,6 +22,7 @@ void create_cluster_certificates(const ClusterConfig& config, const std::filesys
 }
 
 std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory,
+                                                          const AccessRules& access,
                                                           const std::string& name) {
   if (tls_directory.empty()) return std::nullopt;
   TlsFiles files =
@@ -30,7 +31,8 @@ std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem:
   if (const TlsFiles admin_files = get_tls_files(tls_directory, {CertificateRole::kAdmin, name});
       !std::filesystem::exists(files.certificate) && std::filesystem::exists(admin_files.certificate))
     files = admin_files;
-  return client::TlsOptions{files.ca_certificate, files.certificate, files.private_key};
+  return client::TlsOptions{files.ca_certificate, files.certificate, files.private_key, "",
+                            access.revoked_serials};
 }
 
 }  // namespace tideline

@@ -20,6 +20,7 @@ void create_cluster_certificates(const ClusterConfig& config, const std::filesys
 // Returns the files of the client certificate `name` (empty: "client") in `tls_directory`, or none if that
 // path is empty. An admin is a client too, so `name` may also be that of an admin certificate.
 std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory,
+                                                          const AccessRules& access,
                                                           const std::string& name = "");
 
 }  // namespace tideline

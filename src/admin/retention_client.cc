@@ -94,7 +94,8 @@ struct RetentionClient::NodeAnswer {
 };
 
 RetentionClient::RetentionClient(const ClusterConfig& config, const std::string& identity)
-    : cluster_id_(config.cluster_id), credentials_(make_admin_credentials(config.tls_directory, identity)) {
+    : cluster_id_(config.cluster_id),
+      credentials_(make_admin_credentials(config.tls_directory, identity, config.access)) {
   for (const NodeConfig& node : config.nodes)
     nodes_.push_back({node.name, create_channel(node.client.advertised.to_string(), credentials_)});
 }

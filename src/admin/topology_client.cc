@@ -352,7 +352,8 @@ void TopologyClient::wait_until_saved() {
 
 ClusterConfig fetch_cluster_config(const ClusterConfig& config, const std::string& identity) {
   const std::optional<Topology> topology =
-      TopologyClient(config, make_admin_credentials(config.tls_directory, identity)).find_topology();
+      TopologyClient(config, make_admin_credentials(config.tls_directory, identity, config.access))
+          .find_topology();
   return topology ? apply_topology(config, *topology) : config;
 }
 

@@ -17,7 +17,7 @@ RetentionClient make_retention_client(const ConnectionFlags& flags) {
 }
 
 TopologyClient make_topology_client(const ConnectionTarget& target) {
-  auto credentials = make_admin_credentials(target.tls_directory, target.identity);
+  auto credentials = make_admin_credentials(target.tls_directory, target.identity, target.get_access_rules());
   if (target.config) return {*target.config, std::move(credentials)};
   return {target.endpoints, std::move(credentials)};
 }

@@ -163,7 +163,7 @@ void run_archiver_process(const BackupFlags& flags) {
     log_event("serving the feed", {{"address", feed_server->get_address()}});
   };
   const auto apply_rules = [&](const AccessRules& rules) {
-    auto credentials = client.read_credentials();
+    auto credentials = client.read_credentials(rules);
     absl::Status status = feed_access ? feed_access->reload_rules(rules) : absl::OkStatus();
     if (!status.ok()) return status;
     client.set_credentials(std::move(credentials));

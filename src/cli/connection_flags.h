@@ -12,6 +12,8 @@
 namespace tideline {
 
 struct ConnectionTarget {
+  AccessRules get_access_rules() const { return config ? config->access : AccessRules(); }
+
   // Client addresses ("host:port") in order of preference. Never empty.
   std::vector<std::string> endpoints;
   // Holds the certificates. Empty without TLS.

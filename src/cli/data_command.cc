@@ -73,8 +73,9 @@ void exit_with_message(ExitStatus status, const std::string& message) {
 
 client::ClientOptions make_client_options(const DataArguments& arguments) {
   const ConnectionTarget target = arguments.connection.resolve_target();
-  client::ClientOptions options{.endpoints = target.endpoints,
-                                .tls = find_client_tls_options(target.tls_directory, target.identity)};
+  client::ClientOptions options{
+      .endpoints = target.endpoints,
+      .tls = find_client_tls_options(target.tls_directory, target.get_access_rules(), target.identity)};
   // A cluster file has all nodes, and --endpoint selects some on purpose.
   options.discover_nodes = false;
   if (target.config) options.cluster_id = target.config->cluster_id;

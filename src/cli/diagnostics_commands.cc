@@ -132,7 +132,8 @@ void run_top(const TopFlags& flags) {
   const ConnectionTarget target = flags.connection.resolve_target();
   const ClusterStatus status = collect_status(flags.connection);
   const ClusterRates load = sample_cluster_rates(
-      status, make_admin_credentials(target.tls_directory, target.identity), flags.duration);
+      status, make_admin_credentials(target.tls_directory, target.identity, target.get_access_rules()),
+      flags.duration);
   Json document = add_rates({}, load.total);
   std::string text =
       fmt::format("{} transactions/s, of which {} write\n", format_rate(load.total.transactions_per_second),

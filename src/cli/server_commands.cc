@@ -84,7 +84,7 @@ void update_data_directories(const ServerFlags& flags, std::string_view action,
 
 // The machine of `node` may have no other certificate than that node's.
 TopologyClient connect_to_peers(const ClusterConfig& config, NodeId node) {
-  return {config, make_node_credentials(config.tls_directory, config.nodes[node].name)};
+  return {config, make_node_credentials(config.tls_directory, config.nodes[node].name, config.access)};
 }
 
 std::optional<Topology> find_topology_for_rebuild(const ClusterConfig& config, NodeId node) {

@@ -147,7 +147,7 @@ class EndpointSet {
 
   const Clock::duration failover_timeout_;
   const Clock::duration probe_interval_;
-  const ChannelSettings channel_settings_;
+  ChannelSettings channel_settings_;
   const size_t connections_per_node_;
   NodeDirectory directory_;
   grpc::CompletionQueue& queue_;

@@ -20,7 +20,7 @@ constexpr std::chrono::milliseconds kRetryDelay(200);
 // One call of ReadFeed, whose reads have a timeout.
 class FeedCall {
  public:
-  FeedCall(const NodeAddress& address, const ChannelSettings& settings, const v1::FeedRequest& request)
+  FeedCall(const NodeAddress& address, ChannelSettings& settings, const v1::FeedRequest& request)
       : stub_(open_channel(address, settings)),
         reader_(stub_.AsyncReadFeed(&context_, request, &queue_, this)) {}
   ~FeedCall() {
@@ -141,10 +141,6 @@ class FeedReader {
     while (true) {
       const FeedTargets targets = dispatcher_.list_feed_targets();
       request_.set_cluster_id(targets.cluster_id);
-      const bool has_start = !request_.cursor().empty() || request_.from_oldest();
-      request_.set_start_time(has_start ? 0
-                                        : start_wall_time_.time_since_epoch() / std::chrono::microseconds(1));
-      request_.set_start_age_ms(has_start ? 0 : (Clock::now() - start_time_) / std::chrono::milliseconds(1));
       const std::optional<NodeAddress> address = take_address(targets.addresses);
       if (!address) std::this_thread::sleep_for(kRetryDelay);
       if (address && read_stream(*address, targets.addresses.size())) return;
@@ -179,7 +175,7 @@ class FeedReader {
       if (const auto& addresses = message_.server_addresses(); !addresses.empty()) {
         archivers_.insert(archivers_.begin(), addresses.begin(), addresses.end());
         node_attempt_count_ = Clock::now() < deadline_ ? 0 : node_attempt_count_ + node_count;
-        if (message_.node_time() != 0) correct_start_time(message_.node_time());
+        set_start_time(message_.node_time());
         return false;
       }
       if (message_.cursor() != request_.cursor()) adapt_batch_timeout(Clock::now() - wait_start);
@@ -208,25 +204,20 @@ class FeedReader {
                                                        ": " + status.error_message() + ")");
   }
 
-  // The node read its clock between the request and the response. A start time outside the resulting range
-  // is wrong, and the lower bound replaces it, which skips no transaction.
-  void correct_start_time(uint64_t node_time_us) {
-    const std::chrono::system_clock::time_point node_time{std::chrono::microseconds(node_time_us)};
-    const auto min_time = node_time - (Clock::now() - start_time_);
-    const auto max_time =
-        node_time - std::chrono::milliseconds(static_cast<int64_t>(request_.start_age_ms()));
-    if (start_wall_time_ < min_time || start_wall_time_ > max_time) start_wall_time_ = min_time;
+  // The node read its clock before the batch arrived, so no delay makes the start late.
+  void set_start_time(uint64_t node_time_us) {
+    const uint64_t age_us = (Clock::now() - start_time_) / std::chrono::microseconds(1);
+    if (request_.start_time() == 0 && node_time_us > age_us) request_.set_start_time(node_time_us - age_us);
   }
 
   void adapt_batch_timeout(Clock::duration wait) {
     batch_timeout_ = std::max(silence_timeout_, std::min(kBatchTimeoutFactor * wait, kMaxBatchTimeout));
   }
 
-  std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
   const Clock::time_point start_time_ = Clock::now();
   Dispatcher& dispatcher_;
   const std::function<bool(const FeedBatch&)>& consume_;
-  const ChannelSettings settings_;
+  ChannelSettings settings_;
   const std::chrono::milliseconds timeout_;
   const Clock::duration silence_timeout_;
   Clock::duration batch_timeout_ = silence_timeout_;

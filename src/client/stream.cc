@@ -2,10 +2,10 @@
 
 #include <openssl/crypto.h>
 
-#include <fstream>
-#include <sstream>
+#include <filesystem>
 #include <stdexcept>
 
+#include "client/tls_credentials.h"
 #include "rpc/api_version.h"
 #include "rpc/channel_target.h"
 #include "rpc/message_buffer.h"
@@ -20,23 +20,26 @@ namespace {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, /*settings=*/nullptr);
 }
 
-std::string read_pem_file(const std::string& path) {
-  if (path.empty()) return {};
-  std::ostringstream contents;
-  contents << std::ifstream(path).rdbuf();
-  if (!contents) throw std::invalid_argument("TLS file '" + path + "' is unreadable or empty");
-  return contents.str();
+void reload_credentials(ChannelSettings& settings) {
+  try {
+    if (settings.tls) settings.credentials = load_tls_credentials(*settings.tls);
+  } catch (const std::invalid_argument&) {
+    // The files are unusable in the middle of a renewal.
+    return;
+  }
 }
 
 }  // namespace
 
-std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const ChannelSettings& settings,
+std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, ChannelSettings& settings,
                                             std::shared_ptr<ChannelSocket> socket) {
   grpc::ChannelArguments arguments = settings.arguments;
   add_socket_options(arguments, std::move(socket));
   // Without TLS, too, this sets the authority of the calls.
-  if (!address.authority.empty() && !settings.has_server_name)
-    arguments.SetSslTargetNameOverride(address.authority);
+  const std::string& name =
+      settings.tls && !settings.tls->server_name.empty() ? settings.tls->server_name : address.authority;
+  if (!name.empty()) arguments.SetSslTargetNameOverride(name);
+  reload_credentials(settings);
   return grpc::CreateCustomChannel(make_channel_target(address.target), settings.credentials, arguments);
 }
 
@@ -52,19 +55,15 @@ ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls, int 
   settings.arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 600'000);
   settings.arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
   if (!tls) return settings;
-  // Without root certificates, gRPC would trust those of the system.
-  if (tls->ca_file.empty()) throw std::invalid_argument("TLS ca_file must be set");
-  if (tls->certificate_file.empty() != tls->key_file.empty()) {
-    throw std::invalid_argument("TLS certificate_file and key_file must be set together");
+  settings.credentials = load_tls_credentials(*tls);
+  TlsOptions& options = settings.tls.emplace(*tls);
+  for (std::string* path : {&options.ca_file, &options.certificate_file, &options.key_file}) {
+    if (!path->empty()) *path = std::filesystem::absolute(*path);
   }
-  settings.credentials = grpc::SslCredentials(
-      {read_pem_file(tls->ca_file), read_pem_file(tls->key_file), read_pem_file(tls->certificate_file)});
-  settings.has_server_name = !tls->server_name.empty();
-  if (settings.has_server_name) settings.arguments.SetSslTargetNameOverride(tls->server_name);
   return settings;
 }
 
-Stream::Stream(const NodeAddress& address, const ChannelSettings& settings, NodeDirectory& directory,
+Stream::Stream(const NodeAddress& address, ChannelSettings& settings, NodeDirectory& directory,
                grpc::CompletionQueue& queue, int endpoint_index, Listener& listener)
     : endpoint_index_(endpoint_index),
       listener_(&listener),

@@ -19,14 +19,15 @@ namespace tideline::client {
 struct ChannelSettings {
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::ChannelArguments arguments;
-  // TlsOptions::server_name is set.
-  bool has_server_name = false;
+  // It has absolute paths.
+  std::optional<TlsOptions> tls;
 };
 
-// Throws std::invalid_argument if a TLS file cannot be read.
+// Throws std::invalid_argument if a TLS file is unusable.
 ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls,
                                       int max_response_bytes = 32 << 20);
-std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, const ChannelSettings& settings,
+// Updates settings.credentials from the TLS files.
+std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, ChannelSettings& settings,
                                             std::shared_ptr<ChannelSocket> socket = nullptr);
 
 class Stream {
@@ -39,7 +40,7 @@ class Stream {
   };
 
   // `directory` gets the node's description, and must outlive the stream.
-  Stream(const NodeAddress& address, const ChannelSettings& settings, NodeDirectory& directory,
+  Stream(const NodeAddress& address, ChannelSettings& settings, NodeDirectory& directory,
          grpc::CompletionQueue& queue, int endpoint_index, Listener& listener);
 
   // Handles an event of the completion queue whose tag a Stream made.

@@ -155,7 +155,8 @@ NodeId LocalCluster::add_node(const std::string& site_name, Duration timeout) {
 
 void LocalCluster::remove_node(NodeId node, Duration timeout) {
   const std::string name = state_->get_name(node);
-  TopologyClient client(get_config(), make_admin_credentials(get_config().tls_directory, ""));
+  TopologyClient client(get_config(),
+                        make_admin_credentials(get_config().tls_directory, "", get_config().access));
   client.drain_node(name, timeout);
   client.remove_node(name, timeout);
   forget_local_node(state_->directory, name, client.get_topology());

@@ -72,7 +72,7 @@ NodeConfig add_local_node(const ClusterDirectory& directory, const std::string& 
   const FileDescriptor lock = directory.acquire_lock();
   ClusterConfig config = read_cluster_config(directory.get_config_file());
   const SiteId site = config.get_site_id(site_name);
-  TopologyClient client(config, make_admin_credentials(config.tls_directory, ""));
+  TopologyClient client(config, make_admin_credentials(config.tls_directory, "", config.access));
   const Topology topology = client.fetch_topology();
   NodeId id = find_incomplete_node(config, topology, site);
   if (id == kNoNode) id = append_node(directory, config, topology, site);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "net/serial_numbers.h"
 
 namespace tideline::net {
 namespace {
@@ -14,12 +15,6 @@ STACK_OF(X509) * get_intermediates(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
   return intermediates;
-}
-
-std::string format_number(const OpenSslHandle<BIGNUM>& number) {
-  const OpenSslHandle<BIO> text(BIO_new(BIO_s_mem()));
-  TIDELINE_CHECK(number != nullptr && BN_print(text.get(), number.get()) == 1);
-  return take_bio_content(text.get());
 }
 
 OpenSslHandle<X509_STORE_CTX> make_verifier(SSL_CTX* context, X509* certificate,
@@ -116,20 +111,6 @@ OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text) {
   // The end of the text is an error too.
   ERR_clear_error();
   return certificates;
-}
-
-std::string format_serial_number(const X509* certificate) {
-  return format_number(
-      OpenSslHandle<BIGNUM>(ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate), nullptr)));
-}
-
-std::string format_issuer_and_serial(X509* certificate) {
-  std::string key_id;
-  if (const ASN1_OCTET_STRING* const bytes = X509_get0_authority_key_id(certificate)) {
-    key_id = format_number(
-        OpenSslHandle<BIGNUM>(BN_bin2bn(ASN1_STRING_get0_data(bytes), ASN1_STRING_length(bytes), nullptr)));
-  }
-  return key_id + "/" + format_serial_number(certificate);
 }
 
 std::optional<CertificateIdentity> read_certificate_identity(const X509* certificate) {

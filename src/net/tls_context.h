@@ -23,10 +23,6 @@ absl::StatusOr<OpenSslHandle<SSL_CTX>> load_tls_context(const TlsFiles& files);
 // Returns the certificates in `text`, up to the first malformed one.
 OpenSslHandle<STACK_OF(X509)> parse_pem_certificates(std::string_view text);
 
-// These return the two forms of an entry of TlsFiles::revoked_serials.
-std::string format_serial_number(const X509* certificate);
-std::string format_issuer_and_serial(X509* certificate);
-
 // See find_certificate_identity.
 std::optional<CertificateIdentity> read_certificate_identity(const X509* certificate);
 

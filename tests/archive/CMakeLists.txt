@@ -3,7 +3,7 @@ add_component_test(archive tideline_archive)
 # The commands, against real local clusters. They share local_cluster.py with tests/client_cluster.
 set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/python:${PROJECT_SOURCE_DIR}/tests/client_cluster
                 TIDELINE_BUILD_DIRECTORY=${PROJECT_BINARY_DIR})
-foreach(suite IN ITEMS access archiver archiver_faults backup feed feed_catch_up feed_faults postgres_mirror random_faults
+foreach(suite IN ITEMS access archiver archiver_faults backup feed feed_catch_up feed_faults feed_start postgres_mirror random_faults
                        refusals retention s3 s3_errors sample_archive shard_map splits)
   add_test(NAME archive_${suite} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider test_${suite}.py
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

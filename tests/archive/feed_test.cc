@@ -4,7 +4,6 @@
 #include "archive/feed/assembler.h"
 #include "archive/feed/batch_builder.h"
 #include "archive/feed/shard_decoder.h"
-#include "archive/feed/start_clock.h"
 
 namespace tideline::archive {
 namespace {
@@ -102,30 +101,6 @@ class FeedTest : public testing::Test {
   Stream& ordered = add_stream();
   Stream& unordered = add_stream();
 };
-
-TEST(StartClockTest, IsTheTimeOfTheConsumerWithinTheBoundsThatTheAgeGives) {
-  constexpr uint64_t kSecond = 1'000'000;
-  const auto compute_seconds = [](uint64_t start_seconds, uint64_t age_ms) {
-    v1::FeedRequest request;
-    request.set_start_time(start_seconds * kSecond);
-    request.set_start_age_ms(age_ms);
-    return compute_start_clock(request, 1000 * kSecond) / kSecond;
-  };
-  EXPECT_EQ(compute_seconds(0, 0), 1000);
-  EXPECT_EQ(compute_seconds(937, 60'000), 937);
-  EXPECT_EQ(compute_seconds(5000, 60'000), 940);
-  EXPECT_EQ(compute_seconds(1, 60'000), 930);
-  EXPECT_EQ(compute_seconds(1, UINT64_MAX), 0);
-}
-
-// The consumer called at second 1000, with a clock that is 60 s ahead, and its request waited 4 s in the
-// socket of a paused archiver. A fix replaces the result with at most second 1000.
-TEST(StartClockTest, ExpectedFailureIfADelayedRequestHasAStartTimeFromTheFuture) {
-  constexpr uint64_t kSecond = 1'000'000;
-  v1::FeedRequest request;
-  request.set_start_time(1060 * kSecond);
-  EXPECT_EQ(compute_start_clock(request, 1004 * kSecond), 1004 * kSecond);
-}
 
 TEST_F(FeedTest, OnlyTheOrderedFeedWaitsForOtherShards) {
   add_writes(1, make_commit(30, 1), {make_add("b", 2)});

@@ -1,6 +1,5 @@
 """The feed and the archiver, when the topology changes or the archive is incomplete."""
 
-import struct
 import subprocess
 import time
 import tomllib
@@ -19,7 +18,6 @@ from archive_support import (
     send_payments,
     wait_until,
 )
-from local_cluster import SOURCE_DIRECTORY
 
 from tideline.v1 import feed_pb2
 
@@ -108,12 +106,7 @@ def test_archiver_that_reaches_only_its_own_copies_ends_its_streams(tmp_path):
 def test_unordered_feed_outlasts_an_idle_period_while_a_shard_is_down(tmp_path):
     with run_cluster(tmp_path, "--archive", tmp_path / "archive", *CLUSTER_OPTIONS, shard_count=5) as cluster:
         cluster.run_command("feed", "--site=virginia", "--until=now", "--timeout=120")
-        # node_time is 0 until the node knows the cluster time.
-        deadline = time.monotonic() + 120
-        while (directory := wait_for_directory(cluster.endpoints[0])).node_time == 0:
-            assert time.monotonic() < deadline
-            time.sleep(0.1)
-        assert abs(directory.node_time / 1e6 - time.time()) < 120
+        directory = wait_for_directory(cluster.endpoints[0])
         token = cluster.run_command("add", "virginia/ann", "balance", "1", "--print-token", "--timeout=120")
         request = feed_pb2.FeedRequest(cursor=bytes.fromhex(token), unordered=True)
         batches = read_batches(directory.server_addresses[0], request)
@@ -128,20 +121,3 @@ def test_unordered_feed_outlasts_an_idle_period_while_a_shard_is_down(tmp_path):
         cluster.run_command("add", "virginia/ann", "balance", "1", "--id=deposit-1", "--timeout=120")
         transactions = next(batch.transactions for batch in batches if batch.transactions)
         assert transactions[0].request_id == b"deposit-1"
-
-
-def test_node_with_a_wrong_clock_sends_no_node_time(tmp_path, monkeypatch):
-    shim_path, shim_source = tmp_path / "fault_shim.so", SOURCE_DIRECTORY / "tests/reproductions/fault_shim.c"
-    subprocess.run(["gcc", "-w", "-shared", "-fPIC", "-o", shim_path, shim_source], check=True)
-    # Sets Control.clock_offset_s, which follows six 8-byte fields, to 30.
-    (tmp_path / "oregon-1.control").write_bytes(struct.pack("48xq", 30).ljust(4096, b"\0"))
-    with run_cluster(tmp_path, "--archive", tmp_path / "archive", *CLUSTER_OPTIONS, shard_count=5) as cluster:
-        cluster.run_command("cluster", "fault", "kill", "oregon")
-        with monkeypatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(shim_path))
-            patch.setenv("FAULT_SHIM_DIRECTORY", str(tmp_path))
-            cluster.run_command("cluster", "fault", "start", "oregon")
-        [log_path] = cluster.directory.rglob("oregon-1.log")
-        wait_until(lambda: "wall clock is wrong" in log_path.read_text())
-        address = cluster.endpoints[SITES.index("oregon")]
-        assert wait_for_directory(address).node_time == 0

@@ -24,7 +24,8 @@ TEST(SocketOptionsTest, ConnectionsOfSuccessiveClientsDoNotUseBbr) {
 TEST(ChannelSocketTest, ShutdownEndsTheConnectionOfItsChannel) {
   FakeNode node;
   const auto socket = std::make_shared<ChannelSocket>();
-  v1::Tideline::Stub stub(open_channel({node.get_address()}, make_channel_settings({}), socket));
+  ChannelSettings settings = make_channel_settings({});
+  v1::Tideline::Stub stub(open_channel({node.get_address()}, settings, socket));
   grpc::ClientContext context;
   const auto stream = stub.ExecuteStream(&context);
   ASSERT_TRUE(wait_until([&] { return node.get_stream_count() == 1; }));

@@ -44,8 +44,9 @@ class ScriptedNode:
     An element is a list of answers, or a function from the send to such a list.
     """
 
-    def __init__(self, *script, host="127.0.0.1", port=0, cluster_id="payments", services=()):
-        """`services` are further gRPC services of the server."""
+    def __init__(self, *script, host="127.0.0.1", port=0, cluster_id="payments", services=(), tls=None):
+        """`services` are further gRPC services of the server, and `tls` its grpc.ServerCredentials."""
+        self.tls = tls
         self._services = services
         self.script = script or ([COMMITTED],)
         self.description = proto.ClusterDescription(cluster_id=cluster_id, api_version=1)
@@ -72,7 +73,11 @@ class ScriptedNode:
         service = grpc.method_handlers_generic_handler("tideline.v1.Tideline", methods)
         options = [("grpc.max_receive_message_length", 16 << 20), ("grpc.so_reuseport", 0)]
         self._server = grpc.server(ThreadPoolExecutor(16), [service, *self._services], options=options)
-        self.port = self._server.add_insecure_port(f"{self._host}:{self.port}")
+        address = f"{self._host}:{self.port}"
+        if self.tls:
+            self.port = self._server.add_secure_port(address, self.tls)
+        else:
+            self.port = self._server.add_insecure_port(address)
         self.address = f"{self._host}:{self.port}"
         self._server.start()
 

@@ -175,29 +175,28 @@ def test_silent_servers_do_not_hide_a_working_archiver(client, start_feed):
     assert (result.outcome, result.token) == ("ok", b"1")
 
 
-def test_dates_its_call_by_the_clock_of_the_node(client, start_feed):
-    node_time = 10**15
-    archiver = start_feed([make_batch(b"1")])
-    redirect = proto.FeedBatch(server_addresses=[archiver.address], node_time=node_time)
-    client.connect(start_feed([lambda: time.sleep(0.2), redirect]))
-    assert client.read_feed().outcome == "ok"
-    request = archiver.requests[0]
-    assert 200_000 <= node_time - request.start_time <= (request.start_age_ms + 1) * 1000
-
-
-def test_keeps_its_own_start_time_if_a_delayed_node_time_agrees(client, start_feed):
-    archiver = start_feed([make_batch(b"1")])
+@pytest.mark.parametrize("node_clock_offset", [-3600, -0.5, 3600])
+def test_dates_its_call_by_the_first_node_time(client, start_feed, node_clock_offset):
+    """With an offset of -0.5 s, the consumer's clock is ahead by less than the node's delay."""
+    archiver = start_feed([grpc.StatusCode.UNAVAILABLE], [make_batch(b"1")])
     redirect = proto.FeedBatch(server_addresses=[archiver.address])
+    times = {}
 
-    def set_node_time():
-        time.sleep(0.2)
-        redirect.node_time = time.time_ns() // 1000
+    def read_node_clock():
+        return int((time.time() + node_clock_offset) * 1e6)
+
+    def answer_late():
+        times["request"] = read_node_clock()
         time.sleep(1)
+        redirect.node_time = read_node_clock()
 
-    node = start_feed([set_node_time, redirect])
-    client.connect(node)
+    later_redirect = proto.FeedBatch(server_addresses=[archiver.address], node_time=2**52)
+    client.connect(start_feed([answer_late, redirect], [later_redirect]), failover_timeout_ms=120_000)
+    call_time = time.monotonic()
     assert client.read_feed().outcome == "ok"
-    assert archiver.requests[0].start_time == node.requests[0].start_time
+    min_start_time = redirect.node_time - (time.monotonic() - call_time) * 1e6
+    [start_time] = {request.start_time for request in archiver.requests}
+    assert min_start_time <= start_time <= times["request"]
 
 
 def test_gives_up_if_every_stream_fails_at_the_same_cursor(client, start_feed):

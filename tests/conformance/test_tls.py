@@ -1,10 +1,15 @@
 """Mutual TLS with the certificates of a real cluster."""
 
+import shutil
 import subprocess
+import time
 
+import grpc
 import pytest
 from local_cluster import BUILD_DIRECTORY, run_cluster
 from operations import DEPOSIT
+
+from tideline.v1 import feed_pb2
 
 
 @pytest.fixture(scope="module")
@@ -41,3 +46,96 @@ def test_empty_authority_file_is_an_error(client, cluster, tmp_path):
     (tmp_path / "empty.crt").touch()
     result = client.try_connect(*cluster.endpoints, tls=make_tls_options(cluster, tmp_path / "empty.crt"))
     assert result.outcome == "error" and "empty.crt" in result.message
+
+
+class Authority:
+    """A copy of the certificates of `cluster`, whose nodes have the host 127.0.0.1."""
+
+    def __init__(self, cluster, directory):
+        self.directory = directory
+        shutil.copytree(cluster.directory / "tls", directory / "tls")
+
+    def get_path(self, name):
+        return self.directory / "tls" / name
+
+    def make_server_credentials(self, site, authority_path=None):
+        pair = [self.get_path(f"node-{site}-1.{suffix}").read_bytes() for suffix in ("key", "crt")]
+        authority = (authority_path or self.get_path("ca.crt")).read_bytes()
+        return grpc.ssl_server_credentials([pair], authority, require_client_auth=True)
+
+    def revoke_node(self, site):
+        command = ["openssl", "x509", "-noout", "-serial", "-in", self.get_path(f"node-{site}-1.crt")]
+        with self.get_path("ca.crt").open("ab") as authority_file:
+            authority_file.write(b"revoked_" + subprocess.check_output(command))
+
+
+@pytest.fixture
+def authority(cluster, tmp_path):
+    return Authority(cluster, tmp_path)
+
+
+def make_feed_service(cursor):
+    method = grpc.unary_stream_rpc_method_handler(
+        lambda request, context: iter([feed_pb2.FeedBatch(cursor=cursor).SerializeToString()])
+    )
+    return grpc.method_handlers_generic_handler("tideline.v1.Feed", {"ReadFeed": method})
+
+
+def start_nodes(start_node, authority, *sites):
+    return [
+        start_node(tls=authority.make_server_credentials(site), services=[make_feed_service(site.encode())])
+        for site in sites
+    ]
+
+
+def test_revoked_node_gets_no_send_and_serves_no_feed(client, start_node, authority):
+    nodes = start_nodes(start_node, authority, "tokyo", "oregon")
+    authority.revoke_node("tokyo")
+    client.connect(*nodes, tls=make_tls_options(authority))
+    assert client.read_feed().token == b"oregon"
+    client.commit(DEPOSIT)
+    assert (nodes[0].sends, nodes[0].probe_count) == ([], 0)
+
+
+def test_running_client_reads_a_revocation_when_it_reconnects(client, start_node, authority):
+    nodes = start_nodes(start_node, authority, "tokyo", "oregon")
+    client.connect(*nodes, tls=make_tls_options(authority), failover_timeout_ms=120_000)
+    client.commit(DEPOSIT)
+    authority.revoke_node("tokyo")
+    nodes[0].stop_server()
+    nodes[0].start_server()
+    nodes[1].stop_server()
+    call = client.submit(DEPOSIT)
+    # A client that trusts the first node reconnects to it in this time.
+    time.sleep(1)
+    nodes[1].start_server()
+    assert call.wait_for_result().outcome == "committed"
+    assert [len(node.sends) for node in nodes] == [1, 1]
+
+
+def test_malformed_revocation_is_an_error(client, authority):
+    with authority.get_path("ca.crt").open("a") as authority_file:
+        authority_file.write('revoked_serials = ["5D1A"]\n')
+    result = client.try_connect("127.0.0.1:1", tls=make_tls_options(authority))
+    assert result.outcome == "error" and "expected revoked_serial=HEX" in result.message
+
+
+def test_running_client_reads_its_renewed_certificate(client, start_node, authority, tmp_path):
+    def restart_node(authority_path=None):
+        node.stop_server()
+        node.tls = authority.make_server_credentials("tokyo", authority_path)
+        node.start_server()
+
+    new_directory = tmp_path / "new"
+    command = [BUILD_DIRECTORY / "tideline", "certificates", "--tls-dir", new_directory, "--client", "client"]
+    subprocess.run(command, check=True)
+    [node] = start_nodes(start_node, authority, "tokyo")
+    client.connect(node, tls=make_tls_options(authority))
+    client.commit(DEPOSIT)
+    # Until the key follows, the client keeps the old pair.
+    shutil.copy(new_directory / "client-client.crt", authority.directory / "tls")
+    restart_node()
+    client.commit(DEPOSIT)
+    shutil.copy(new_directory / "client-client.key", authority.directory / "tls")
+    restart_node(new_directory / "ca.crt")
+    client.commit(DEPOSIT)

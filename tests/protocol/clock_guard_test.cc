@@ -168,6 +168,31 @@ TEST_F(ClockGuardTest, ThresholdOfWrongClockIsOneSecondInBothDirections) {
   }
 }
 
+TEST_F(ClockGuardTest, TrailingClockDependsOnNoSingleClock) {
+  const auto get_trailing_error = [&] { return Duration(clock_.get_trailing_clock(now_)) - true_time_; };
+  exchange_hellos(0s, {{1, 0s}});
+  EXPECT_EQ(clock_.get_trailing_clock(now_), 0);
+  // The peers do not follow this node's clock yet. An error of 30 ms is below the delay.
+  for (const Duration own_error : std::initializer_list<Duration>{0s, 30ms, 900ms}) {
+    exchange_hellos(own_error, correct_peers_, 50ms, 50ms);
+    EXPECT_EQ(get_trailing_error(), 0s) << own_error.count();
+  }
+  for (const Duration error : {kYear, -kYear}) {
+    exchange_hellos(error, correct_peers_, 50ms, 50ms);
+    EXPECT_TRUE(get_trailing_error() <= 0s && get_trailing_error() >= -50ms) << error.count();
+    exchange_hellos(0s, {{1, error}, {2, 0s}, {3, 0s}, {4, 0s}}, 50ms, 50ms);
+    EXPECT_TRUE(get_trailing_error() <= 0s && get_trailing_error() >= -50ms) << error.count();
+  }
+  advance_time(10s);
+  exchange_hellos(0s, {});
+  EXPECT_EQ(clock_.get_trailing_clock(now_), 0);
+}
+
+TEST_F(ClockGuardTest, DelayedRequestsDoNotAdvanceTheTrailingClock) {
+  exchange_hellos(0s, correct_peers_, /*request_delay=*/800ms);
+  EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);
+}
+
 // The monotonic clock does not count the time for which a machine is suspended.
 TEST_F(ClockGuardTest, CatchesUpAfterSuspension) {
   exchange_hellos(0s, correct_peers_);

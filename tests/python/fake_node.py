@@ -42,7 +42,8 @@ class Mode(Enum):
 class FakeNode:
     """Gives the elements of `script` to successive sends, and repeats the last. Probes are not scripted."""
 
-    def __init__(self, *script: Answers) -> None:
+    def __init__(self, *script: Answers, server_options: Sequence[tuple[str, int]] = ()) -> None:
+        self._server_options = server_options
         self.mode = Mode.SERVING
         self.sends: list[proto.Transaction] = []
         self.batch_count = 0
@@ -73,7 +74,7 @@ class FakeNode:
         describe = grpc.unary_unary_rpc_method_handler(self._describe_cluster)
         methods = {"ExecuteStream": method, "Describe": describe}
         service = grpc.method_handlers_generic_handler("tideline.v1.Tideline", methods)
-        self._server = grpc.server(ThreadPoolExecutor(16), [service])
+        self._server = grpc.server(ThreadPoolExecutor(16), [service], options=self._server_options)
         self.address = f"127.0.0.1:{self._server.add_insecure_port(self.address)}"
         self._server.start()
 

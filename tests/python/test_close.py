@@ -1,15 +1,18 @@
 """Closing a client while its gRPC call has pending operations."""
 
 import asyncio
+import contextlib
+import math
 import socket
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from fake_node import FakeNode
 
-from tideline import Aborted, AsyncClient, Client, Transaction, Unknown, _blocking_client
-from tideline._stream import Stream
+from tideline import Aborted, AsyncClient, Client, ClientOptions, Transaction, Unknown
+from tideline._stream import ChannelFactory
 
 WRITE = Transaction().add("alice", "balance", 1)
 
@@ -59,47 +62,60 @@ def test_close_returns_at_any_point_of_a_call_start() -> None:
             assert not thread.is_alive()
 
 
-def test_close_does_not_wait_for_a_blocked_write(monkeypatch) -> None:
-    has_started, may_finish, has_finished = threading.Event(), threading.Event(), threading.Event()
+@pytest.fixture
+def stalling_proxy(monkeypatch):
+    """Passes 1 MiB to a node whose flow control allows more than TCP buffers. No timeout ends a write."""
+    initialize_factory = ChannelFactory.__init__
 
-    async def write_batch(stream, batch):
-        has_started.set()
-        await asyncio.to_thread(may_finish.wait, 120)
-        has_finished.set()
+    def disable_tcp_timeout(factory, tls):
+        initialize_factory(factory, tls)
+        factory._arguments = [entry for entry in factory._arguments if "keepalive" not in entry[0]]
 
-    monkeypatch.setattr(Stream, "_write_batch", write_batch)
-    monkeypatch.setattr(_blocking_client, "_CLOSE_TIMEOUT", 600)
-    with FakeNode() as node:
-        with Client(node.address) as client:
-            future = client.submit(WRITE, timeout=120, request_id="order-1")
-            assert has_started.wait(120)
-        assert isinstance(future.result(0), Unknown) and not has_finished.is_set()
-        may_finish.set()
-        client._thread.join()
+    def copy_bytes(source, destination, byte_count):
+        with contextlib.suppress(OSError):
+            while byte_count > 0 and (data := source.recv(65536)):
+                destination.sendall(data)
+                byte_count -= len(data)
+
+    def serve_connection():
+        downstream = sockets.enter_context(listener.accept()[0])
+        upstream = sockets.enter_context(socket.create_connection(node.address.split(":")))
+        threading.Thread(target=copy_bytes, args=(upstream, downstream, math.inf), daemon=True).start()
+        copy_bytes(downstream, upstream, 1 << 20)
+        proxy.has_stalled.set()
+
+    monkeypatch.setattr(ChannelFactory, "__init__", disable_tcp_timeout)
+    options = [("grpc.http2.lookahead_bytes", 64 << 20), ("grpc.max_receive_message_length", 64 << 20)]
+    with FakeNode(server_options=options) as node, contextlib.ExitStack() as sockets:
+        listener = sockets.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        proxy = SimpleNamespace(address=address, has_stalled=threading.Event())
+        threading.Thread(target=serve_connection, daemon=True).start()
+        yield proxy
 
 
-def test_async_close_does_not_wait_for_a_blocked_write(monkeypatch, request) -> None:
-    has_started, may_finish = asyncio.Event(), asyncio.Event()
+def make_large_write() -> Transaction:
+    transaction = Transaction()
+    for index in range(7):
+        transaction.put("alice", f"photo-{index}", bytes(1 << 20))
+    return transaction
 
-    async def write_batch(stream, batch):
-        """Like a write of grpcio that waits for TCP, this outlasts the cancellation of its call."""
-        has_started.set()
-        await may_finish.wait()
 
-    async def close_during_write(node: FakeNode) -> bool:
-        """Return whether close has returned before the end of the write."""
-        client = AsyncClient(node.address)
-        execution = asyncio.create_task(client.execute(WRITE, timeout=120, request_id="order-1"))
-        await asyncio.wait_for(has_started.wait(), 120)
-        closing = asyncio.create_task(client.close())
+def test_close_ends_a_blocked_write(stalling_proxy) -> None:
+    with Client(stalling_proxy.address, ClientOptions(failover_timeout=600)) as client:
+        future = client.submit(make_large_write(), timeout=120)
+        assert stalling_proxy.has_stalled.wait(120)
+    assert isinstance(future.result(0), Unknown) and not client._thread.is_alive()
+
+
+def test_async_close_ends_a_blocked_write(stalling_proxy) -> None:
+    async def close_during_write() -> None:
+        client = AsyncClient(stalling_proxy.address, ClientOptions(failover_timeout=600))
+        execution = asyncio.create_task(client.execute(make_large_write(), timeout=120))
+        assert await asyncio.to_thread(stalling_proxy.has_stalled.wait, 120)
+        await asyncio.wait_for(client.close(), 60)
         assert isinstance(await execution, Unknown)
-        finished_tasks, _ = await asyncio.wait([closing], timeout=4 * _blocking_client._WRITE_CLOSE_TIMEOUT)
-        may_finish.set()
-        await closing
-        return bool(finished_tasks)
+        assert asyncio.all_tasks() == {asyncio.current_task()}
 
-    monkeypatch.setattr(Stream, "_write_batch", write_batch)
-    with FakeNode() as node:
-        has_closed_during_write = asyncio.run(close_during_write(node))
-    request.applymarker(pytest.mark.xfail(reason="bug 267: AsyncClient.close awaits the write", strict=True))
-    assert has_closed_during_write
+    asyncio.run(close_during_write())

@@ -13,13 +13,18 @@ import pytest
 from tideline import Client, ClientOptions
 from tideline.v1 import feed_pb2 as proto
 
+NODE_TIME = 10**15
+
 
 @pytest.fixture
 def archiver():
-    """Sends one batch, and then keeps the stream open."""
+    """Names itself to a call without a start_time. Then it sends one batch, and keeps the stream open."""
     archiver = SimpleNamespace(requests=[], stream_end=threading.Event())
 
     def serve_stream(request, context):
+        if not request.start_time:
+            yield proto.FeedBatch(server_addresses=[archiver.address], node_time=NODE_TIME)
+            return
         archiver.requests.append(request)
         context.add_callback(archiver.stream_end.set)
         yield proto.FeedBatch(cursor=b"1")
@@ -39,11 +44,10 @@ def archiver():
 def test_feed_starts_at_the_call_and_ends_with_its_client(archiver):
     with Client(archiver.address, ClientOptions(failover_timeout=120)) as client:
         feed = client.read_feed()
-        call_end_us = time.time_ns() // 1000
         time.sleep(0.1)
         next(feed)
     [request] = archiver.requests
-    assert 0 < request.start_time <= call_end_us and request.start_age_ms >= 100
+    assert request.start_time <= NODE_TIME - 100_000
     assert archiver.stream_end.wait(120)
     with pytest.raises(RuntimeError, match="closed"):
         next(feed)

@@ -2,6 +2,7 @@
 #include "admin/admin_credentials.h"
 #include "admin/topology_client.h"
 #include "base/check.h"
+#include "net/serial_numbers.h"
 #include "net/tls_context.h"
 #include "server/provisioning.h"
 #include "server/test_client.h"

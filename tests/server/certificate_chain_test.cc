@@ -2,6 +2,7 @@
 #include <openssl/pem.h>
 
 #include "base/check.h"
+#include "net/serial_numbers.h"
 #include "net/tls_context.h"
 #include "server/test_client.h"
 

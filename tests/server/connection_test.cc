@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "net/serial_numbers.h"
 #include "net/tls_context.h"
 #include "server/frontend/client_listener.h"
 #include "server/frontend/eviction_order.h"

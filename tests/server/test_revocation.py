@@ -12,7 +12,7 @@ from contextlib import ExitStack
 
 import grpc
 import pytest
-from archive_support import PROGRAM, wait_until
+from archive_support import PROGRAM, SITES, wait_until
 from grpc import StatusCode
 from secure_cluster import (
     CALL_TIMEOUT,
@@ -240,10 +240,32 @@ def test_restore_keeps_the_grants_and_revocations(cluster, tmp_path, writer):
     assert "set cluster_id" in run_restore(revocation + config_text + grant)
 
 
-@pytest.mark.xfail(strict=True, reason="only servers apply revoked_serials, so callers trust a revoked node")
 def test_command_refuses_a_revoked_node(cluster):
     cluster.reload_rules(GRANTS)
     revocation = f'revoked_serials = ["{cluster.read_serial_number("node-tokyo-1")}"]'
     cluster.config_file.write_text(f"{revocation}\n{cluster.config_text}")
     process = subprocess.run([PROGRAM, "status", "--dir", cluster.directory], capture_output=True, text=True)
     assert "revoked" in process.stdout
+    serials = [cluster.read_serial_number(f"node-{site}-1") for site in SITES]
+    cluster.config_file.write_text(f"revoked_serials = {serials}\n{cluster.config_text}")
+    for command in (["put", "tokyo/a", "b", "c"], ["feed", "--until=now"], ["retention", "show"]):
+        options = [] if "show" in command else ["--timeout=3"]
+        arguments = [PROGRAM, *command, "--dir", cluster.directory, *options]
+        process = subprocess.run(arguments, capture_output=True)
+        assert process.returncode != 0 and b"is revoked" in process.stdout + process.stderr, command
+
+
+def test_archiver_refuses_revoked_nodes_after_a_reload(cluster):
+    cluster.reload_rules(GRANTS)
+    # The archiver serves with the certificate of its node, which it would refuse to revoke.
+    serials = [cluster.read_serial_number(f"node-{site}-1") for site in SITES if site != "virginia"]
+    text = cluster.config_file.read_text()
+    cluster.config_file.write_text(text.replace("revoked_serials = []", f"revoked_serials = {serials}"))
+    cluster.reload_process("archiver-virginia")
+    cluster.config_file.write_text(text)
+    request = feed_pb2.FeedRequest(from_oldest=True, until_present=True).SerializeToString()
+    with cluster.open_channel(cluster.find_feed_address(), "client-client") as channel:
+        with pytest.raises(grpc.RpcError) as error:
+            list(start_call(channel, FEED_METHOD, [request], wait_for_ready=True))
+    assert "is revoked" in error.value.details()
+    cluster.reload_rules(GRANTS)

@@ -30,7 +30,7 @@ class TransferStream {
         transaction_(std::move(transaction)),
         active_count_(window),
         client_({.endpoints = config.get_client_endpoints(site),
-                 .tls = find_client_tls_options(config.tls_directory),
+                 .tls = find_client_tls_options(config.tls_directory, config.access),
                  .on_abort = [this](client::AbortReason reason) {
                    if (prints_events_)
                      print_client_event(site_name_, fmt::format("send aborted: {}", to_string(reason)));

@@ -8,7 +8,7 @@ namespace tideline::bench {
 
 client::ClientOptions make_client_options(const ClusterConfig& config, SiteId site, uint32_t client_index) {
   client::ClientOptions options{.endpoints = config.get_client_endpoints(site),
-                                .tls = find_client_tls_options(config.tls_directory),
+                                .tls = find_client_tls_options(config.tls_directory, config.access),
                                 .resend_budget = SIZE_MAX,
                                 .cluster_id = config.cluster_id};
   if (const auto gateway_count = static_cast<ptrdiff_t>(count_gateways(config, site)); gateway_count > 0) {

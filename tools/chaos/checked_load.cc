@@ -30,7 +30,7 @@ checker::WorkloadOptions make_workload_options(const LoadOptions& options) {
 std::unique_ptr<client::Client> create_client(const ClusterConfig& config,
                                               std::vector<std::string> endpoints) {
   client::ClientOptions options{.endpoints = std::move(endpoints),
-                                .tls = find_client_tls_options(config.tls_directory),
+                                .tls = find_client_tls_options(config.tls_directory, config.access),
                                 .cluster_id = config.cluster_id,
                                 .discover_nodes = false};
   return std::make_unique<client::Client>(std::move(options));

@@ -27,7 +27,7 @@ PlacementDriver::PlacementDriver(const ClusterConfig& config, uint64_t seed, siz
                                  std::function<void(std::string_view)> log)
     : log_(std::move(log)),
       max_shard_count_(max_shard_count),
-      client_(config, make_admin_credentials(config.tls_directory, "")),
+      client_(config, make_admin_credentials(config.tls_directory, "", config.access)),
       random_(seed),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
 

@@ -136,8 +136,9 @@ interface Target {
 
 /** One call of Client.readFeed. @internal */
 export class FeedReader {
-  #startWallTime = Date.now();
-  readonly #startTime = performance.now();
+  readonly #callTime = performance.now();
+  /** FeedRequest.start_time. */
+  #startTime: Long | undefined;
   readonly #silenceTimeout: number;
   #batchTimeout: number;
   /** Those that a node has named, and that have not been tried since. */
@@ -171,7 +172,7 @@ export class FeedReader {
       let isRepeated = false;
       let failure = "";
       try {
-        const batches = this.#readStream(target, this.#completeRequest(request, clusterId));
+        const batches = this.#readStream(target, { ...request, clusterId, startTime: this.#startTime });
         for await (const { transactions, cursor } of batches) {
           yield { transactions: transactions.map(decodeTransaction), cursor: Buffer.from(cursor) };
           request.cursor = cursor;
@@ -226,18 +227,10 @@ export class FeedReader {
     return undefined;
   }
 
-  #completeRequest(request: api.IFeedRequest, clusterId: string | undefined): api.IFeedRequest {
-    if (request.cursor?.length || request.fromOldest) return { ...request, clusterId };
-    const startTime = Long.fromNumber(this.#startWallTime * 1000);
-    return { ...request, clusterId, startTime, startAgeMs: Long.fromNumber(performance.now() - this.#startTime) };
-  }
-
-  // The node read its clock between the request and the response. A start time outside the resulting range
-  // is wrong, and the lower bound replaces it, which skips no transaction.
-  #correctStartTime(nodeTime: number, requestAgeMs: number): void {
-    const minTime = nodeTime - (performance.now() - this.#startTime);
-    const maxTime = nodeTime - requestAgeMs;
-    if (this.#startWallTime < minTime || this.#startWallTime > maxTime) this.#startWallTime = minTime;
+  // The node read its clock before the batch arrived, so no delay makes the start late.
+  #setStartTime(nodeTimeUs: number): void {
+    const ageUs = 1000 * (performance.now() - this.#callTime);
+    if (nodeTimeUs > ageUs) this.#startTime ??= Long.fromNumber(nodeTimeUs - ageUs);
   }
 
   #adaptBatchTimeout(wait: number): void {
@@ -266,8 +259,7 @@ export class FeedReader {
         clearTimeout(timer);
         if (batch.serverAddresses.length > 0) {
           this.#archivers.unshift(...batch.serverAddresses);
-          const nodeTime = Number(batch.nodeTime.toString()) / 1000;
-          if (nodeTime > 0) this.#correctStartTime(nodeTime, Number(request.startAgeMs?.toString() ?? 0));
+          this.#setStartTime(Number(batch.nodeTime.toString()));
           return;
         }
         if (!cursor.equals(decodeBytes(batch.cursor))) this.#adaptBatchTimeout(performance.now() - waitStart);

@@ -1,8 +1,9 @@
 import type { Bytes, OptionTypes } from "./arguments";
 import type { Committed, Rejected } from "./result";
 
-/** The paths of the PEM files that `tideline certificates` creates. Only that authority is trusted. */
+/** The paths of the PEM files that `tideline certificates` creates, which are read again for each connection. */
 export interface TlsOptions {
+  /** Only this authority is trusted. A line `revoked_serial=HEX` refuses the server with that certificate. */
   caFile: string;
   certificateFile: string;
   keyFile: string;

@@ -1,46 +1,27 @@
-import { X509Certificate } from "node:crypto";
 import { lookup } from "node:dns/promises";
-import { readFileSync } from "node:fs";
 import { isIP, isIPv6 } from "node:net";
-import { checkServerIdentity, createSecureContext, type SecureContext } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
 import { api } from "./api";
-import { checkOptions, parseEndpoint } from "./arguments";
+import { parseEndpoint } from "./arguments";
 import type { Dispatcher } from "./dispatcher";
 import type { Connection, Endpoint } from "./endpoints";
-import { TLS_OPTION_TYPES, type TlsOptions } from "./options";
+import type { TlsOptions } from "./options";
 import { decodeBytes, EMPTY_BYTES } from "./result";
+import { TlsFiles } from "./tls";
 
 const SERVICE_PATH = "/tideline.v1.Tideline";
 
 /** Opens a channel to the HOST:PORT `name`, at the IP address `address` if there is one. */
 export type ChannelFactory = (name: string, address: string | undefined, maxResponseBytes?: number) => grpc.Client;
 
-function loadSecureContext(tls: TlsOptions): SecureContext {
-  checkOptions(tls, TLS_OPTION_TYPES);
-  const { caFile, certificateFile, keyFile } = tls;
-  try {
-    const authority = readFileSync(caFile);
-    // Node.js would ignore a file without a certificate. This throws for one.
-    new X509Certificate(authority);
-    return createSecureContext({ ca: authority, key: readFileSync(keyFile), cert: readFileSync(certificateFile) });
-  } catch (cause) {
-    throw new Error(`cannot load ${JSON.stringify({ caFile, certificateFile, keyFile })}: ${cause}`, { cause });
-  }
-}
-
 export function createChannelFactory(tls: TlsOptions | undefined): ChannelFactory {
-  const context = tls === undefined ? undefined : loadSecureContext(tls);
+  const files = tls === undefined ? undefined : new TlsFiles(tls);
   return (name, address, maxResponseBytes = 32 << 20) => {
     const { host = name, port } = parseEndpoint(name) ?? {};
     let target = `dns:${name}`;
     if (address !== undefined) target = isIPv6(address) ? `ipv6:[${address}]:${port}` : `ipv4:${address}:${port}`;
     const serverName = tls?.serverName ?? host;
-    const credentials = context
-      ? grpc.credentials.createFromSecureContext(context, {
-          checkServerIdentity: (_, certificate) => checkServerIdentity(serverName, certificate),
-        })
-      : grpc.credentials.createInsecure();
+    const credentials = files?.reloadCredentials(serverName) ?? grpc.credentials.createInsecure();
     return new grpc.Client(target, credentials, {
       "grpc.default_authority": name,
       // This only sets the server name indication, which must not be an IP address.

@@ -13,7 +13,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tideline/v1/feed.proto\x12\x0btideline.v1\"\xf8\x01\n\x0b\x46\x65\x65\x64Request\x12\x0e\n\x06\x63ursor\x18\x01 \x01(\x0c\x12\x13\n\x0b\x66rom_oldest\x18\x02 \x01(\x08\x12\x12\n\nend_cursor\x18\x03 \x01(\x0c\x12\x15\n\runtil_present\x18\x04 \x01(\x08\x12\x11\n\tunordered\x18\x05 \x01(\x08\x12\x18\n\x10partition_prefix\x18\x06 \x01(\x0c\x12\x16\n\x0e\x63onsumer_index\x18\x07 \x01(\r\x12\x16\n\x0e\x63onsumer_count\x18\x08 \x01(\r\x12\x12\n\ncluster_id\x18\t \x01(\t\x12\x12\n\nstart_time\x18\n \x01(\x04\x12\x14\n\x0cstart_age_ms\x18\x0b \x01(\x04\"|\n\tFeedBatch\x12\x32\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1c.tideline.v1.FeedTransaction\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\x0c\x12\x18\n\x10server_addresses\x18\x03 \x03(\t\x12\x11\n\tnode_time\x18\x04 \x01(\x04\"r\n\x0f\x46\x65\x65\x64Transaction\x12\r\n\x05stamp\x18\x01 \x01(\x0c\x12\x12\n\nrequest_id\x18\x02 \x01(\x0c\x12(\n\x07\x63hanges\x18\x03 \x03(\x0b\x32\x17.tideline.v1.FeedChange\x12\x12\n\nis_primary\x18\x04 \x01(\x08\"\xa3\x01\n\nFeedChange\x12\x11\n\tpartition\x18\x01 \x01(\x0c\x12\x0c\n\x04item\x18\x02 \x01(\x0c\x12\x15\n\x0b\x62ytes_value\x18\x03 \x01(\x0cH\x00\x12\x17\n\rinteger_value\x18\x04 \x01(\x12H\x00\x12\x10\n\x06\x61mount\x18\x05 \x01(\x12H\x00\x12\x14\n\nis_deleted\x18\x06 \x01(\x08H\x00\x12\x12\n\nis_foreign\x18\x07 \x01(\x08\x42\x08\n\x06\x65\x66\x66\x65\x63t2F\n\x04\x46\x65\x65\x64\x12>\n\x08ReadFeed\x12\x18.tideline.v1.FeedRequest\x1a\x16.tideline.v1.FeedBatch0\x01\x42@\n\x0btideline.v1B\tFeedProtoP\x01Z$tideline.example/tideline/tidelinepbb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tideline/v1/feed.proto\x12\x0btideline.v1\"\xe2\x01\n\x0b\x46\x65\x65\x64Request\x12\x0e\n\x06\x63ursor\x18\x01 \x01(\x0c\x12\x13\n\x0b\x66rom_oldest\x18\x02 \x01(\x08\x12\x12\n\nend_cursor\x18\x03 \x01(\x0c\x12\x15\n\runtil_present\x18\x04 \x01(\x08\x12\x11\n\tunordered\x18\x05 \x01(\x08\x12\x18\n\x10partition_prefix\x18\x06 \x01(\x0c\x12\x16\n\x0e\x63onsumer_index\x18\x07 \x01(\r\x12\x16\n\x0e\x63onsumer_count\x18\x08 \x01(\r\x12\x12\n\ncluster_id\x18\t \x01(\t\x12\x12\n\nstart_time\x18\n \x01(\x04\"|\n\tFeedBatch\x12\x32\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1c.tideline.v1.FeedTransaction\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\x0c\x12\x18\n\x10server_addresses\x18\x03 \x03(\t\x12\x11\n\tnode_time\x18\x04 \x01(\x04\"r\n\x0f\x46\x65\x65\x64Transaction\x12\r\n\x05stamp\x18\x01 \x01(\x0c\x12\x12\n\nrequest_id\x18\x02 \x01(\x0c\x12(\n\x07\x63hanges\x18\x03 \x03(\x0b\x32\x17.tideline.v1.FeedChange\x12\x12\n\nis_primary\x18\x04 \x01(\x08\"\xa3\x01\n\nFeedChange\x12\x11\n\tpartition\x18\x01 \x01(\x0c\x12\x0c\n\x04item\x18\x02 \x01(\x0c\x12\x15\n\x0b\x62ytes_value\x18\x03 \x01(\x0cH\x00\x12\x17\n\rinteger_value\x18\x04 \x01(\x12H\x00\x12\x10\n\x06\x61mount\x18\x05 \x01(\x12H\x00\x12\x14\n\nis_deleted\x18\x06 \x01(\x08H\x00\x12\x12\n\nis_foreign\x18\x07 \x01(\x08\x42\x08\n\x06\x65\x66\x66\x65\x63t2F\n\x04\x46\x65\x65\x64\x12>\n\x08ReadFeed\x12\x18.tideline.v1.FeedRequest\x1a\x16.tideline.v1.FeedBatch0\x01\x42@\n\x0btideline.v1B\tFeedProtoP\x01Z$tideline.example/tideline/tidelinepbb\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tideline.v1.feed_pb2', globals())
@@ -22,13 +22,13 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   DESCRIPTOR._options = None
   DESCRIPTOR._serialized_options = b'\n\013tideline.v1B\tFeedProtoP\001Z$tideline.example/tideline/tidelinepb'
   _FEEDREQUEST._serialized_start=40
-  _FEEDREQUEST._serialized_end=288
-  _FEEDBATCH._serialized_start=290
-  _FEEDBATCH._serialized_end=414
-  _FEEDTRANSACTION._serialized_start=416
-  _FEEDTRANSACTION._serialized_end=530
-  _FEEDCHANGE._serialized_start=533
-  _FEEDCHANGE._serialized_end=696
-  _FEED._serialized_start=698
-  _FEED._serialized_end=768
+  _FEEDREQUEST._serialized_end=266
+  _FEEDBATCH._serialized_start=268
+  _FEEDBATCH._serialized_end=392
+  _FEEDTRANSACTION._serialized_start=394
+  _FEEDTRANSACTION._serialized_end=508
+  _FEEDCHANGE._serialized_start=511
+  _FEEDCHANGE._serialized_end=674
+  _FEED._serialized_start=676
+  _FEED._serialized_end=746
 # @@protoc_insertion_point(module_scope)

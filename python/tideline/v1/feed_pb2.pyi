@@ -36,7 +36,7 @@ class FeedChange(_message.Message):
     def __init__(self, partition: _Optional[bytes] = ..., item: _Optional[bytes] = ..., bytes_value: _Optional[bytes] = ..., integer_value: _Optional[int] = ..., amount: _Optional[int] = ..., is_deleted: bool = ..., is_foreign: bool = ...) -> None: ...
 
 class FeedRequest(_message.Message):
-    __slots__ = ["cluster_id", "consumer_count", "consumer_index", "cursor", "end_cursor", "from_oldest", "partition_prefix", "start_age_ms", "start_time", "unordered", "until_present"]
+    __slots__ = ["cluster_id", "consumer_count", "consumer_index", "cursor", "end_cursor", "from_oldest", "partition_prefix", "start_time", "unordered", "until_present"]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CONSUMER_COUNT_FIELD_NUMBER: _ClassVar[int]
     CONSUMER_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -44,7 +44,6 @@ class FeedRequest(_message.Message):
     END_CURSOR_FIELD_NUMBER: _ClassVar[int]
     FROM_OLDEST_FIELD_NUMBER: _ClassVar[int]
     PARTITION_PREFIX_FIELD_NUMBER: _ClassVar[int]
-    START_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     START_TIME_FIELD_NUMBER: _ClassVar[int]
     UNORDERED_FIELD_NUMBER: _ClassVar[int]
     UNTIL_PRESENT_FIELD_NUMBER: _ClassVar[int]
@@ -55,11 +54,10 @@ class FeedRequest(_message.Message):
     end_cursor: bytes
     from_oldest: bool
     partition_prefix: bytes
-    start_age_ms: int
     start_time: int
     unordered: bool
     until_present: bool
-    def __init__(self, cursor: _Optional[bytes] = ..., from_oldest: bool = ..., end_cursor: _Optional[bytes] = ..., until_present: bool = ..., unordered: bool = ..., partition_prefix: _Optional[bytes] = ..., consumer_index: _Optional[int] = ..., consumer_count: _Optional[int] = ..., cluster_id: _Optional[str] = ..., start_time: _Optional[int] = ..., start_age_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, cursor: _Optional[bytes] = ..., from_oldest: bool = ..., end_cursor: _Optional[bytes] = ..., until_present: bool = ..., unordered: bool = ..., partition_prefix: _Optional[bytes] = ..., consumer_index: _Optional[int] = ..., consumer_count: _Optional[int] = ..., cluster_id: _Optional[str] = ..., start_time: _Optional[int] = ...) -> None: ...
 
 class FeedTransaction(_message.Message):
     __slots__ = ["changes", "is_primary", "request_id", "stamp"]

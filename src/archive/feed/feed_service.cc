@@ -63,7 +63,8 @@ class FeedService::Stream {
     builder_.emplace(request_, access_.permissions.get(), token_codec_,
                      start_clock              ? *start_clock
                      : request_.from_oldest() ? kOldestClock
-                                              : compute_start_clock(request_, read_present_clock()),
+                                              : find_start_clock(service_.sources_.client,
+                                                                 request_.start_time(), read_present_clock()),
                      end_clock                  ? *end_clock
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
@@ -136,9 +137,8 @@ class FeedService::Stream {
   }
 
   void send_batch(const v1::FeedBatch& batch) {
-    if (access_.has_expired())
-      throw StreamError(grpc::UNAUTHENTICATED, "the caller's certificate has expired");
-    // The consumer repeats the call from its cursor.
+    // The consumer repeats the call from its cursor, with its renewed certificate.
+    if (access_.has_expired()) throw StreamError(grpc::UNAVAILABLE, "the caller's certificate has expired");
     if (!service_.authorizer_.is_current(access_))
       throw StreamError(grpc::UNAVAILABLE, "the archiver has reloaded its grants and certificates");
     if (!writer_.Write(batch)) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");

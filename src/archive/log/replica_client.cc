@@ -112,26 +112,30 @@ struct ReplicaClient::Connection {
 struct ReplicaClient::View {
   ClusterConfig config;
   Topology topology;
+  Credentials credentials;
   // Indexed by NodeId.
   std::vector<std::shared_ptr<Connection>> connections;
 };
 
 ReplicaClient::ReplicaClient(const ClusterConfig& config, const std::string& identity)
     : file_config_(config), identity_(identity) {
-  set_credentials(read_credentials());
+  set_credentials(read_credentials(config.access));
 }
 
 ReplicaClient::~ReplicaClient() = default;
 
-std::shared_ptr<grpc::ChannelCredentials> ReplicaClient::read_credentials() const {
-  return make_admin_credentials(file_config_.tls_directory, identity_);
+ReplicaClient::Credentials ReplicaClient::read_credentials(const AccessRules& access) const {
+  return {make_admin_credentials(file_config_.tls_directory, identity_, access),
+          find_admin_tls_options(file_config_.tls_directory, identity_, access)};
 }
 
-void ReplicaClient::set_credentials(std::shared_ptr<grpc::ChannelCredentials> credentials) {
+ReplicaClient::Credentials ReplicaClient::get_credentials() const { return get_view()->credentials; }
+
+void ReplicaClient::set_credentials(Credentials credentials) {
   const std::lock_guard lock(update_mutex_);
   credentials_ = std::move(credentials);
   const ClusterConfig config = view_ != nullptr ? view_->config : file_config_;
-  topology_client_ = std::make_unique<TopologyClient>(config, credentials_);
+  topology_client_ = std::make_unique<TopologyClient>(config, credentials_.channel_credentials);
   replace_view(config, /*reuses_connections=*/false);
 }
 
@@ -166,8 +170,9 @@ void ReplicaClient::replace_view(ClusterConfig config, bool reuses_connections) 
     connection->address = address;
     connection->stop_token = stop_source_.get_token();
     connection->stub = v1::Replica::NewStub(
-        grpc::CreateCustomChannel(make_channel_target(address), credentials_, arguments));
+        grpc::CreateCustomChannel(make_channel_target(address), credentials_.channel_credentials, arguments));
   }
+  view->credentials = credentials_;
   view->topology = config.make_topology();
   view->config = std::move(config);
   const std::lock_guard lock(view_mutex_);
@@ -303,7 +308,7 @@ absl::Status ReplicaClient::report_archived_epochs(NodeId node, uint64_t archive
 
 uint64_t ReplicaClient::read_fresh_clock(Duration timeout) const {
   client::Client client({.endpoints = get_config()->get_client_endpoints(0),
-                         .tls = find_admin_tls_options(file_config_.tls_directory, identity_),
+                         .tls = get_credentials().tls,
                          .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
                          .cluster_id = get_cluster_id()});
   // Any key serves, since a fresh read asks the leaders of all shards for their clocks. The cluster may

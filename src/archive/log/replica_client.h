@@ -12,6 +12,7 @@
 #include "config/cluster_config.h"
 #include "model/horizons.h"
 #include "protocol/records/term_history.h"
+#include "tideline/options.h"
 
 namespace grpc {
 class ChannelCredentials;
@@ -37,6 +38,12 @@ using NodeFilter = std::function<bool(const ClusterConfig&, NodeId)>;
 // the node refuses the caller's certificate.
 class ReplicaClient {
  public:
+  struct Credentials {
+    std::shared_ptr<grpc::ChannelCredentials> channel_credentials;
+    // The same for the client library.
+    std::optional<client::TlsOptions> tls;
+  };
+
   static constexpr Duration kTopologyPollInterval = std::chrono::seconds(2);
 
   // It has the topology of the cluster file `config` until refresh_topology finds the stored one. With TLS,
@@ -48,9 +55,10 @@ class ReplicaClient {
   // are only ever added.
   void refresh_topology();
   // Throws if a file of the certificate is missing or invalid.
-  std::shared_ptr<grpc::ChannelCredentials> read_credentials() const;
+  Credentials read_credentials(const AccessRules& access) const;
   // Later calls use new connections with `credentials`.
-  void set_credentials(std::shared_ptr<grpc::ChannelCredentials> credentials);
+  void set_credentials(Credentials credentials);
+  Credentials get_credentials() const;
   // Makes the current and all later calls of the service Replica fail.
   void cancel_calls() { stop_source_.request_stop(); }
 
@@ -92,7 +100,7 @@ class ReplicaClient {
   std::stop_source stop_source_;
   // Guards the next three members.
   std::mutex update_mutex_;
-  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  Credentials credentials_;
   std::unique_ptr<TopologyClient> topology_client_;
   std::optional<uint64_t> topology_version_;
   mutable std::mutex view_mutex_;

@@ -58,6 +58,8 @@ bool ClusterClock::is_reading_bounded(Time now, uint64_t corrected_clock) const 
 
 uint64_t ClusterClock::get_attested_clock(Time now) const { return compute_clock(attested_offset, now); }
 
+uint64_t ClusterClock::get_trailing_clock(Time now) const { return compute_clock(trailing_offset, now); }
+
 Duration ClusterClock::measure_error(Time now, uint64_t wall_clock) const {
   const Duration own_offset = compute_offset(wall_clock, now);
   return own_offset - std::clamp(own_offset, offset.lower, offset.upper);
@@ -114,6 +116,20 @@ Duration ClockGuard::compute_leading_offset(Time now, bool includes_leads) const
   return std::min(leading_offset, median.lower + kMaxClockError);
 }
 
+Duration ClockGuard::compute_trailing_offset(Time now, const OffsetInterval& median) const {
+  if (median.lower == Duration::min()) return Duration::min();
+  Duration trailing_offset = estimate_.leading_offset;
+  for (size_t node = 0; node < samples_.size(); ++node) {
+    const Sample& sample = samples_[node];
+    if (node == node_ || sample.expiry_time <= now) continue;
+    // An asymmetric delay moves the middle, but raises the result only if this node's clock is ahead too.
+    const auto [lower, upper] = sample.best_offset;
+    trailing_offset = std::min(trailing_offset, lower + (upper - lower) / 2 + sample.lead);
+  }
+  // A node that does not follow the leading clock yet has no estimate, and stamps nothing.
+  return std::max(trailing_offset, median.lower);
+}
+
 const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   add_sample(node_, wall_clock, now, now);
   std::map<SiteId, std::vector<OffsetInterval>> offsets_by_site;
@@ -134,6 +150,7 @@ const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
     *bound = std::clamp(*bound, median.lower, median.upper);
   estimate_.leading_offset = compute_leading_offset(now, /*includes_leads=*/true);
   sampled_leading_offset_ = compute_leading_offset(now, /*includes_leads=*/false);
+  estimate_.trailing_offset = compute_trailing_offset(now, median);
   estimate_.is_contradicted = !has_agreeing_sample(now, estimate_.offset);
   estimate_.attested_offset = Duration::min();
   if (estimate_.is_reading_bounded(now, estimate_.correct_reading(now, wall_clock))) {

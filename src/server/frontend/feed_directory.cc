@@ -12,8 +12,6 @@ namespace {
 
 // A DNS name and a port.
 constexpr size_t kMaxAddressBytes = 260;
-// The largest clock error with which a node sends FeedBatch.node_time.
-constexpr Duration kMaxNodeTimeError = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -56,11 +54,12 @@ grpc::Status FeedDirectory::ReadFeed(grpc::ServerContext* context, const v1::Fee
             "no archiver serves the change feed; run `tideline archiver`, or `tideline cluster up --archive "
             "URL`"};
   }
-  // A node_time ahead of the cluster time makes the consumer skip transactions. Subtracting the error of a
-  // fast clock gives only an upper bound of the cluster time, so a node with a wrong clock sends 0.
-  if (!peer_exchange_.is_time_unknown() &&
-      std::chrono::abs(peer_exchange_.get_clock_error()) <= kMaxNodeTimeError)
-    batch.set_node_time(read_wall_clock().count());
+  batch.set_node_time(peer_exchange_.get_trailing_clock());
+  if (batch.node_time() == 0 && request->cursor().empty() && !request->from_oldest() &&
+      request->start_time() == 0) {
+    return {grpc::StatusCode::UNAVAILABLE,
+            "the node does not hear a majority of sites, so it cannot start a feed without a cursor"};
+  }
   // The call then never waits for a caller that does not read.
   writer->WriteLast(batch, {});
   return grpc::Status::OK;

@@ -274,6 +274,11 @@ absl::Status NodeRuntime::reload_addresses(const ClusterConfig& file) {
   return absl::OkStatus();
 }
 
+AccessRules NodeRuntime::get_access_rules() const {
+  const std::lock_guard lock(address_mutex_);
+  return address_config_.access;
+}
+
 std::string NodeRuntime::get_client_address(const Topology::Node& node) const {
   const std::lock_guard lock(address_mutex_);
   return find_client_address(address_config_, node);

@@ -77,6 +77,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   absl::Status reload_certificates(const TlsFiles& files) { return exchange_->reload_certificates(files); }
   // See Server::reload_addresses.
   absl::Status reload_addresses(const ClusterConfig& file);
+  // Returns those of the last reloaded cluster file.
+  AccessRules get_access_rules() const;
   // Returns the address of the last reloaded cluster file, or else the stored one.
   std::string get_client_address(const Topology::Node& node) const;
 

@@ -128,6 +128,11 @@ bool PeerExchange::is_time_unknown() const {
   return is_time_unknown_;
 }
 
+uint64_t PeerExchange::get_trailing_clock() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return cluster_clock_.get_trailing_clock(read_monotonic_clock());
+}
+
 std::vector<LinkState> PeerExchange::get_links() const {
   const std::lock_guard lock(sessions_mutex_);
   return links_;
@@ -215,6 +220,7 @@ void PeerExchange::update_links(std::span<const LinkState> links, const ClusterC
 }
 
 void PeerExchange::record_clock(const ClusterClock& clock) {
+  cluster_clock_ = clock;
   const Time now = read_monotonic_clock();
   const uint64_t wall_clock = get_wall_clock();
   const bool is_bounded = clock.is_reading_bounded(now, clock.correct_reading(now, wall_clock));

@@ -67,6 +67,8 @@ class PeerExchange final : private SessionHost {
   Duration get_clock_error() const;
   // True if the estimate of the cluster time had no bound at the last comparison.
   bool is_time_unknown() const;
+  // See ClusterClock::get_trailing_clock.
+  uint64_t get_trailing_clock() const;
   // Both are indexed by NodeId.
   std::vector<LinkState> get_links() const;
   absl::Status reload_certificates(const TlsFiles& files) { return transport_->reload_certificates(files); }
@@ -112,6 +114,7 @@ class PeerExchange final : private SessionHost {
   std::vector<OutgoingFrame> ready_frames_;
   std::vector<LinkState> links_;
   std::vector<std::string> load_reports_;
+  ClusterClock cluster_clock_;
   Duration clock_error_{0};
   bool is_time_unknown_ = false;
   OffsetInterval saved_clock_offset_;

@@ -46,8 +46,9 @@ void TopologyAnnouncer::offer_topology(const Topology& topology, const Topology:
   const std::string& own_name = runtime_.get_node_config().name;
   std::shared_ptr<grpc::Channel> channel;
   try {
-    channel = create_admin_channel(runtime_.get_client_address(peer),
-                                   make_node_credentials(config.tls_directory, own_name));
+    channel = create_admin_channel(
+        runtime_.get_client_address(peer),
+        make_node_credentials(config.tls_directory, own_name, runtime_.get_access_rules()));
   } catch (const std::runtime_error& error) {
     return log_event("cannot ask a peer for its topology", {{"peer", peer.name}, {"cause", error.what()}});
   }

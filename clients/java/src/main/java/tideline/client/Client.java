@@ -39,7 +39,7 @@ public final class Client implements AutoCloseable {
   final long failoverTimeoutMs;
 
   private final long creationNanos = System.nanoTime();
-  private final ChannelCredentials credentials;
+  private final TlsFiles tlsFiles;
   private final String serverName;
   private final Executor executor;
   private boolean isTickScheduled;
@@ -51,7 +51,7 @@ public final class Client implements AutoCloseable {
 
   /** {@code endpoints} are the HOST:PORT of nodes, nearest first. The client connects in the background. */
   public Client(List<String> endpoints, ClientOptions options) {
-    credentials = options.credentials;
+    tlsFiles = options.tlsFiles;
     serverName = options.serverName;
     timeoutMs = options.timeoutMs;
     failoverTimeoutMs = options.failoverTimeoutMs;
@@ -152,12 +152,14 @@ public final class Client implements AutoCloseable {
   ManagedChannelBuilder<?> makeChannelBuilder(String name, InetAddress address) throws UnknownHostException {
     String authority = serverName.isEmpty() ? name : serverName;
     // java.net.URI, with which gRPC checks an authority, finds no host in a name with an underscore.
-    if (credentials instanceof InsecureChannelCredentials) {
+    if (tlsFiles == null) {
       authority = authority.replace('_', '-');
     } else if (authority.contains("_")) {
       throw new UnknownHostException("Java's TLS cannot verify " + authority
           + ", which has an underscore; set a serverName that the certificate also has");
     }
+    ChannelCredentials credentials =
+        tlsFiles == null ? InsecureChannelCredentials.create() : tlsFiles.reloadCredentials();
     return Grpc.newChannelBuilderForAddress(address.getHostAddress(), Endpoint.parseName(name).getPort(), credentials)
         .overrideAuthority(authority)
         .proxyDetector(target -> null);

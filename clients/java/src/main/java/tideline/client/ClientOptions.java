@@ -1,16 +1,8 @@
 package tideline.client;
 
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -18,7 +10,8 @@ import java.util.concurrent.ForkJoinPool;
 /** The settings of a client, which copies them. */
 public final class ClientOptions {
   String clusterId = "";
-  ChannelCredentials credentials = InsecureChannelCredentials.create();
+  /** Null without TLS. */
+  TlsFiles tlsFiles;
   String serverName = "";
   long timeoutMs = 10_000;
   long failoverTimeoutMs = 1000;
@@ -32,20 +25,12 @@ public final class ClientOptions {
     return this;
   }
 
-  /** Reads the PEM files that {@code tideline certificates} creates. Only that authority is trusted. */
+  /**
+   * Reads the PEM files that {@code tideline certificates} creates, now and for each connection. Only that authority is
+   * trusted, and no server whose serial number {@code caFile} has in a line {@code revoked_serial=HEX}.
+   */
   public ClientOptions setTls(Path caFile, Path certificateFile, Path keyFile) throws IOException {
-    for (Path path : List.of(caFile, certificateFile)) {
-      // gRPC would parse the file only when it connects.
-      try (InputStream input = Files.newInputStream(path)) {
-        CertificateFactory.getInstance("X.509").generateCertificate(input);
-      } catch (CertificateException exception) {
-        throw new IOException(path + " has no valid certificate: " + exception.getMessage(), exception);
-      }
-    }
-    credentials = TlsChannelCredentials.newBuilder()
-                      .trustManager(caFile.toFile())
-                      .keyManager(certificateFile.toFile(), keyFile.toFile())
-                      .build();
+    tlsFiles = new TlsFiles(caFile, certificateFile, keyFile);
     return this;
   }
 

@@ -10,8 +10,6 @@ import io.grpc.Status;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +40,6 @@ final class FeedReader {
   /** The cluster id is empty if it is not yet known. The current node is first. */
   record Targets(String clusterId, List<Target> nodes) {}
 
-  private long startWallTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final double startTime;
   private final Client client;
   private final FeedRequest.Builder request;
@@ -73,9 +70,6 @@ final class FeedReader {
       Targets targets = client.listFeedTargets();
       if (request.getClusterId().isEmpty())
         request.setClusterId(targets.clusterId);
-      boolean hasStart = !request.getCursor().isEmpty() || request.getFromOldest();
-      request.setStartTime(hasStart ? 0 : startWallTimeUs);
-      request.setStartAgeMs(hasStart ? 0 : (long) (client.getTime() - startTime));
       nodeCount = targets.nodes.size();
       Target target = takeTarget(targets.nodes);
       try {
@@ -146,11 +140,10 @@ final class FeedReader {
           return false;
         }
         if (batch.getServerAddressesCount() > 0) {
+          setStartTime(batch.getNodeTime());
           pendingTargets.addAll(
               0, batch.getServerAddressesList().stream().map(name -> new Target(name, null)).toList());
           nodeAttemptCount = hasTimedOut() ? nodeAttemptCount + nodeCount : 0;
-          if (batch.getNodeTime() != 0)
-            correctStartTime(batch.getNodeTime());
           return false;
         }
         call.request(1);
@@ -190,12 +183,11 @@ final class FeedReader {
     return call;
   }
 
-  // The node read its clock between the request and the response. A start time outside the resulting range
-  // is wrong, and the lower bound replaces it, which skips no transaction.
-  private void correctStartTime(long nodeTimeUs) {
-    long minTimeUs = nodeTimeUs - (long) (1000 * (client.getTime() - startTime));
-    if (startWallTimeUs < minTimeUs || startWallTimeUs > nodeTimeUs - 1000 * request.getStartAgeMs())
-      startWallTimeUs = minTimeUs;
+  // The node read its clock before the batch arrived, so no delay makes the start late.
+  private void setStartTime(long nodeTimeUs) {
+    long ageUs = (long) (1000 * (client.getTime() - startTime));
+    if (request.getStartTime() == 0 && nodeTimeUs > ageUs)
+      request.setStartTime(nodeTimeUs - ageUs);
   }
 
   private boolean hasTimedOut() {
