@@ -25,7 +25,10 @@ constexpr int kConfigFormatVersion = 1;
 constexpr int kMaxThreadCount = 256;
 constexpr int kMinDatagramBytes = 1200;
 constexpr int kMaxDatagramBytes = 65'000;
-constexpr uint64_t kMinMemoryBudgetBytes = uint64_t{64} << 20;
+// Small payments alone take a node to 150 MiB, and the largest requests to 240.
+constexpr uint64_t kMinMemoryBudgetBytes = uint64_t{256} << 20;
+// Cluster files of earlier releases may have a budget down to this. Only that node refuses to start.
+constexpr uint64_t kMinParsedMemoryBudgetBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinLogRetentionBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxResourceBytes = uint64_t{1} << 50;
 
@@ -80,7 +83,8 @@ struct NodeConfig {
   NodeResources resources;
 };
 
-// Throws ConfigError if the kernel would kill or throttle `node` before it reached its memory budget.
+// Throws ConfigError if `node` cannot keep its memory budget, or if the kernel would kill or throttle it
+// before it reached that.
 void check_memory_budget(const NodeConfig& node, const CgroupLimits& limits);
 
 struct ClusterConfig {

@@ -82,7 +82,7 @@ NodeResources read_resources(const TableReader& parent, const NodeResources& def
   return {
       static_cast<int>(table.get_integer("worker_threads", 1, kMaxThreadCount, defaults.worker_threads)),
       static_cast<int>(table.get_integer("frontend_threads", 1, kMaxThreadCount, defaults.frontend_threads)),
-      table.get_byte_count("memory_budget", kMinMemoryBudgetBytes, kMaxResourceBytes,
+      table.get_byte_count("memory_budget", kMinParsedMemoryBudgetBytes, kMaxResourceBytes,
                            defaults.memory_budget_bytes),
       table.get_byte_count("log_retention", kMinLogRetentionBytes, kMaxResourceBytes,
                            defaults.log_retention_bytes),

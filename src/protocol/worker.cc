@@ -746,6 +746,10 @@ void Worker::set_replica_shares(const ProtocolOptions& options) {
   current.memory_limits.guaranteed_replica_bytes = options.memory_limits.guaranteed_replica_bytes;
 }
 
+void Worker::set_append_limit(size_t byte_count) {
+  state_->services.options.memory_limits.appended_bytes = byte_count;
+}
+
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {
   state_->services.cluster_view.set_links(links);
   state_->cluster_clock = clock;

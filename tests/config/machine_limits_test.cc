@@ -83,6 +83,15 @@ TEST(MemoryBudgetLimitTest, DefaultFollowsTheUsableMemory) {
   EXPECT_EQ(choose_memory_budget(kMebibyte), kMinMemoryBudgetBytes);
 }
 
+TEST(MemoryBudgetLimitTest, RefusesABudgetThatANodeCannotKeep) {
+  NodeConfig node{.name = "a-1", .resources = {.memory_budget_bytes = 256 * kMebibyte}};
+  EXPECT_NO_THROW(check_memory_budget(node, {}));
+  node.resources.memory_budget_bytes = 128 * kMebibyte;
+  EXPECT_THAT([&] { check_memory_budget(node, {}); },
+              ThrowsMessage<ConfigError>(
+                  HasSubstr("memory_budget of node a-1 is 128MiB, but a node needs at least 256MiB")));
+}
+
 TEST(MemoryBudgetLimitTest, RefusesABudgetOverTheCgroupLimit) {
   const NodeConfig node{.name = "a-1", .resources = {.memory_budget_bytes = 2048 * kMebibyte}};
   EXPECT_NO_THROW(check_memory_budget(node, {}));

@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from generate_fixture import make_fillers
+from generate_fixture import UPGRADE_FLAGS, make_fillers
 from local_cluster import LocalCluster
 from stubs import Message, Operation, api, make_look_up, make_operation
 
@@ -45,7 +45,7 @@ class FixtureCheck:
         yield from self._check_stored_state()
 
     def _start_cluster(self) -> None:
-        self._cluster.start([])
+        self._cluster.start(UPGRADE_FLAGS)
         self._cluster.wait_until_healthy()
         self._client = self._cluster.create_client()
 

@@ -15,7 +15,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from generate_fixture import CLUSTER_FLAGS, make_fillers
+from generate_fixture import CLUSTER_FLAGS, UPGRADE_FLAGS, make_fillers
 from local_cluster import LocalCluster
 from stubs import Message, Operation, api, make_look_up, make_operation
 
@@ -45,7 +45,7 @@ def generate_fixture(cluster: LocalCluster) -> None:
 
 
 def check_sends(cluster: LocalCluster, is_restarted: bool) -> Iterator[str]:
-    cluster.start([])
+    cluster.start(UPGRADE_FLAGS)
     cluster.wait_until_healthy()
     client, generator = cluster.create_client(), random.Random(1)
     for request_id, shop in SHOPS.items():

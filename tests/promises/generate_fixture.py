@@ -24,7 +24,9 @@ from client import iterate_attempts
 from local_cluster import LocalCluster
 from stubs import Message, Operation, api, make_operation
 
-CLUSTER_FLAGS = "--shards 5 --workers 1 --frontends 1 --memory 64MiB --log-retention 1MiB".split()
+# The changelog's upgrade step for the fixtures that were written with a budget of 64 MiB.
+UPGRADE_FLAGS = ["--memory", "256MiB"]
+CLUSTER_FLAGS = "--shards 5 --workers 1 --frontends 1 --memory 256MiB --log-retention 1MiB".split()
 SITES = ["virginia", "oregon", "frankfurt", "tokyo", "singapore"]
 ACCOUNTS = [f"{site}/account/{index}".encode() for site in SITES for index in range(2)] + [b"no-prefix\0\xff"]
 SEND_INTERVAL_SECONDS = 0.02

@@ -116,6 +116,16 @@ class MemoryBudgetTest : public testing::Test {
     return answer;
   }
 
+  // Resends `transaction` until it commits or is rejected.
+  v1::Outcome settle_transaction(const v1::Transaction& transaction) const {
+    v1::Answer answer;
+    EXPECT_TRUE(wait_until([&] {
+      answer = execute_transaction(connect_to_node(0), transaction);
+      return answer.outcome() == v1::COMMITTED || answer.outcome() == v1::REJECTED;
+    }));
+    return answer.outcome();
+  }
+
   // Writes rows of kRowBytes.
   void fill_partition(const std::string& partition, int row_count = kCheckedRowCount) const {
     v1::Transaction write = make_largest_write(partition);
@@ -214,6 +224,23 @@ TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPuts) {
   commit_transaction(0, transaction);
 }
 
+// Each node stores the shards of three sites. The budget admits 16 MiB of appended values for each site.
+TEST_F(MemoryBudgetTest, AppendsAtAllSitesCommitUpToTheLimitOfTheBudget) {
+  v1::Transaction within_limit = make_largest_write("virginia/new");
+  v1::Transaction beyond_limit = within_limit;
+  beyond_limit.set_request_id("beyond");
+  for (const std::string_view site : {"virginia", "oregon", "frankfurt", "tokyo", "singapore"}) {
+    const std::vector<std::string> partitions = find_partitions(site, 2);
+    for (const std::string& partition : partitions) {
+      fill_partition(partition, 2 * kRowCount);
+      if (partition == partitions[0]) add_largest_appends(within_limit, partition);
+      add_largest_appends(beyond_limit, partition);
+    }
+  }
+  EXPECT_EQ(settle_transaction(beyond_limit), v1::REJECTED);
+  EXPECT_EQ(settle_transaction(within_limit), v1::COMMITTED);
+}
+
 TEST_F(MemoryBudgetTest, NodeSurvivesAnExhaustedGrpcQuota) {
   const v1::Transaction write = make_largest_write("virginia/large");
   run_clients(60, [&](int /*client*/) {
@@ -247,12 +274,7 @@ TEST_F(AppendMemoryTest, AppendsWhoseCopiesExceedTheBudgetAreRejected) {
       add_largest_appends(transaction, partition);
     }
   }
-  v1::Answer answer;
-  ASSERT_TRUE(wait_until([&] {
-    answer = execute_transaction(connect_to_node(0), transaction);
-    return answer.outcome() == v1::COMMITTED || answer.outcome() == v1::REJECTED;
-  }));
-  EXPECT_EQ(answer.outcome(), v1::REJECTED);
+  EXPECT_EQ(settle_transaction(transaction), v1::REJECTED);
 }
 
 // Clients resend without pause for some seconds, so that the pools stay full.

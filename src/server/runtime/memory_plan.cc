@@ -1,6 +1,8 @@
 #include "server/runtime/memory_plan.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "model/limits.h"
 #include "storage/memory_budget.h"
@@ -22,10 +24,10 @@ constexpr uint64_t kHeadroomBytes = 24 * kMaxTransactionBytes;
 constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
 // The write buffers of many replicas may exceed their share by this and a tenth of the budget.
 constexpr uint64_t kMinExtraWriteBufferBytes = uint64_t{16} << 20;
-// A node stores the shards of three homes on average, and holds up to three copies of their appended values.
-constexpr uint64_t kAppendCopyCount = 9;
-// Every budget admits the largest appends on two shards of a home.
-constexpr uint64_t kMinAppendedBytes = 2 * kMaxAppendedBytes;
+// A node holds this many copies of the appended values on its shards.
+constexpr uint64_t kAppendCopyCount = 3;
+// The copies of that transaction's own request.
+constexpr uint64_t kAppendHeadroomBytes = 4 * kMaxTransactionBytes;
 // Holds the largest epoch: the appends and the puts of one transaction on one shard.
 constexpr uint64_t kMinPacketBacklogBytes = kMaxAppendedBytes + 2 * kMaxTransactionBytes;
 // A snapshot or a catch-up moves at most half of its pool in one round trip. So they get their own pool, from
@@ -81,6 +83,12 @@ uint64_t MemoryPlan::get_huge_page_bytes() const {
   return budget_bytes_ < kMinHugePageBudgetBytes ? 0 : std::min(budget_bytes_ / 16, kMaxHugePageBytes);
 }
 
+uint64_t MemoryPlan::get_appended_bytes_per_home(size_t home_count) const {
+  // After failovers, a node also holds a leader's copies for other homes, so fewer homes do not raise it.
+  return std::max((in_flight_bytes_ - kAppendHeadroomBytes) / kAppendCopyCount / std::max<size_t>(home_count, kReplicaCount),
+                  kMaxValueBytes);
+}
+
 ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replica_count,
                                           size_t worker_count) const {
   replica_count = std::max<size_t>(replica_count, 1);
@@ -102,7 +110,6 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   limits.write_result_bytes = pooled_bytes_ / 16;
   limits.snapshot_read_bytes = limits.loaded_value_bytes = pooled_bytes_ / 8;
   limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;
-  limits.appended_bytes = std::max(in_flight_bytes_ / kAppendCopyCount, kMinAppendedBytes);
   lower_limit(limits.held_message_bytes, in_flight_bytes_ / 8 / worker_count);
   lower_limit(options.queue_limits.max_bytes, pooled_bytes_ / 4 / worker_count);
   return options;
@@ -122,6 +129,19 @@ ServerLimits MemoryPlan::limit_frontend(ServerLimits limits) const {
   lower_limit(limits.stream_in_flight.result_bytes, stream_bytes / 2);
   lower_limit(limits.packet_backlog_bytes, std::max(in_flight_bytes_ / 8, kMinPacketBacklogBytes));
   return limits;
+}
+
+uint64_t compute_append_limit(const ClusterConfig& config, const Topology& topology, NodeId own_node) {
+  std::map<NodeId, std::set<NodeId>> homes_by_node;
+  for (const Topology::Shard& shard : topology.shards) {
+    for (const NodeId node : shard.replicas) homes_by_node[node].insert(shard.replicas[0]);
+  }
+  uint64_t limit_bytes = UINT64_MAX;
+  for (const auto& [node, homes] : homes_by_node) {
+    const MemoryPlan plan(config.nodes[node < config.nodes.size() ? node : own_node].resources.memory_budget_bytes);
+    limit_bytes = std::min(limit_bytes, plan.get_appended_bytes_per_home(homes.size()));
+  }
+  return limit_bytes;
 }
 
 }  // namespace tideline

@@ -302,8 +302,13 @@ void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology
     storage_->prepare_fork(topology->splits.find_split(child)->parent, child);
   update_peers();
   tick_clock_.set_node_count(count_present_nodes(*topology));
-  for (const auto& driver : workers_)
-    driver->post_task([topology](Worker& worker) { worker.set_topology(*topology); });
+  const uint64_t append_limit = compute_append_limit(config_, *topology, options_.node);
+  for (const auto& driver : workers_) {
+    driver->post_task([topology, append_limit](Worker& worker) {
+      worker.set_topology(*topology);
+      worker.set_append_limit(append_limit);
+    });
+  }
   if (topology->nodes[options_.node].membership > NodeMembership::kActive) options_.on_removal();
 }
 
@@ -330,7 +335,8 @@ void NodeRuntime::save_start_count() {
 }
 
 void NodeRuntime::start_workers() {
-  const ProtocolOptions protocol_options = make_protocol_options(storage_->list_shards().size());
+  ProtocolOptions protocol_options = make_protocol_options(storage_->list_shards().size());
+  protocol_options.memory_limits.appended_bytes = compute_append_limit(config_, *get_current_topology(), options_.node);
   const auto memory = std::make_shared<NodeMemory>(protocol_options.memory_limits);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const WorkerConfig worker_config{.topology = &topology_,
