@@ -28,8 +28,8 @@ DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous) {
   const uint64_t reserve_bytes = get_disk_reserve_bytes(usage);
   if (usage.available_bytes < get_exhaustion_bytes(usage) / 8) return DiskSpace::kFull;
   if (usage.available_bytes < get_exhaustion_bytes(usage)) return DiskSpace::kExhausted;
-  const uint64_t min_bytes =
-      previous == DiskSpace::kSufficient ? reserve_bytes : reserve_bytes + reserve_bytes / 8;
+  const bool has_hysteresis = previous != DiskSpace::kSufficient && !usage.is_storage_idle;
+  const uint64_t min_bytes = has_hysteresis ? reserve_bytes + reserve_bytes / 8 : reserve_bytes;
   return usage.available_bytes < min_bytes ? DiskSpace::kLow : DiskSpace::kSufficient;
 }
 

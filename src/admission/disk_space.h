@@ -29,6 +29,8 @@ struct DiskUsage {
   uint64_t available_bytes = 0;
   // What the log, checkpoints and compactions may take without any new data.
   uint64_t working_bytes = 0;
+  // No checkpoint or compaction is queued or running, so waiting frees no space.
+  bool is_storage_idle = false;
 };
 
 // Returns the free space below which a node is kLow.
@@ -36,8 +38,8 @@ uint64_t get_disk_reserve_bytes(const DiskUsage& usage);
 // Returns the free space that missed epochs may take. `pending_bytes` is what write buffers, compactions and
 // snapshot transfers have yet to write to the volume.
 uint64_t get_usable_disk_bytes(const DiskUsage& usage, uint64_t pending_bytes);
-// Leaving kLow takes more free space than entering it, so that the state does not alternate with each
-// compaction.
+// Until the storage is idle, leaving kLow takes more free space than entering it, so that the state does not
+// alternate with each table of a compaction.
 DiskSpace classify_disk_space(const DiskUsage& usage, DiskSpace previous);
 
 // What one worker has heard about the disks of all nodes. A write fills the disks of all replicas of its

@@ -23,6 +23,13 @@ TEST(DiskSpaceTest, ReserveCoversTheStoragesWorkAndLiftsWithHysteresis) {
   EXPECT_EQ(classify_mebibytes(100'000, 128, DiskSpace::kExhausted), DiskSpace::kLow);
 }
 
+TEST(DiskSpaceTest, IdleStorageAcceptsWritesAsSoonAsTheReserveIsFree) {
+  DiskUsage usage{1024 * kMebibyte, 512 * kMebibyte, 1536 * kMebibyte, /*is_storage_idle=*/true};
+  EXPECT_EQ(classify_disk_space(usage, DiskSpace::kLow), DiskSpace::kSufficient);
+  --usage.available_bytes;
+  EXPECT_EQ(classify_disk_space(usage, DiskSpace::kLow), DiskSpace::kLow);
+}
+
 TEST(DiskSpaceTest, HalfOfASmallFileSystemIsUsable) {
   EXPECT_EQ(classify_mebibytes(1024, 512), DiskSpace::kSufficient);
   EXPECT_EQ(classify_mebibytes(1024, 511), DiskSpace::kLow);

@@ -39,7 +39,7 @@ void DataVolumes::list_volumes() {
   }
 }
 
-VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
+VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes, bool is_storage_idle) {
   std::error_code time_error;
   const fs::file_time_type time = fs::last_write_time(data_directory_ / "data", time_error);
   const bool is_modified = std::exchange(modification_time_, time) != time;
@@ -49,7 +49,7 @@ VolumeReport DataVolumes::measure_volumes(uint64_t working_bytes) {
     const fs::space_info info = fs::space(report.directory, error);
     // The storage stops the node if its directory is unusable.
     if (error) continue;
-    const DiskUsage usage{info.capacity, info.available, has_data ? working_bytes : 0};
+    const DiskUsage usage{info.capacity, info.available, has_data ? working_bytes : 0, is_storage_idle};
     report.space = classify_disk_space(usage, report.space);
     report.available_bytes = usage.available_bytes;
     report.reserve_bytes = get_disk_reserve_bytes(usage);

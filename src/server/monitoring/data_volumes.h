@@ -26,7 +26,7 @@ class DataVolumes {
 
   // Measures all volumes, and returns the one that is shortest of space. Each volume with data must have room
   // for all of `working_bytes`.
-  VolumeReport measure_volumes(uint64_t working_bytes);
+  VolumeReport measure_volumes(uint64_t working_bytes, bool is_storage_idle = false);
   // Returns the least free space above the reserve, at the last measure_volumes, among the volumes with data
   // and the one that gets new replicas.
   uint64_t get_spare_bytes() const;

@@ -33,7 +33,7 @@ DiskSpaceMonitor::~DiskSpaceMonitor() {
 void DiskSpaceMonitor::measure_space() {
   NodeStorage& storage = runtime_.get_storage();
   const uint64_t working_bytes = storage.get_working_disk_bytes();
-  const VolumeReport volume = volumes_.measure_volumes(working_bytes);
+  const VolumeReport volume = volumes_.measure_volumes(working_bytes, !storage.is_writing_tables());
   available_bytes_ = volume.available_bytes;
   reserve_bytes_ = volume.reserve_bytes;
   spare_bytes_ = volumes_.get_spare_bytes();
