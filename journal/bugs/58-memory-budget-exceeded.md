@@ -118,6 +118,14 @@ One of three workers was stopped with `ptrace`, under `payments` at 20,000/s wit
 
 The node had 241 and 242 MiB after 110 s, before stamps expired too. With only the first two and the last fix, it had 259 MiB after 90 s. Longer hangs were not measured.
 
-The largest reads and writes together now peaked at 224 and 223 MiB in two runs of 120 s. The appends at five sites reached 307 MiB, and stay open, as do budgets under 256 MiB.
-One reservation for each request was not built: the peak is on the nodes that store the appends, and only the pieces know their sizes. A limit of 64 MiB divided by the transaction's shard count would fit. But the
-libraries assume that appends of up to 16 MiB in all never reach a limit, so the origin would have to tell each piece whether the limit applies, in a new field.
+## Refusing what cannot fit
+
+| Case | Measured | Fix | Test |
+|---|---|---|---|
+| Budgets under 256 MiB | Small payments alone took nodes with 64 and 128 MiB to 110 and 108 MiB at 5,000/s, and to 149 and 141 at 60,000/s. So no limit on requests could keep them. | Such a node refuses to start, with the cause. Its cluster file still parses, for the other nodes and the commands. | `MemoryBudgetLimitTest.RefusesABudgetThatANodeCannotKeep` |
+| Appends at five sites | With 8 MiB of puts: 293 MiB for 32 MiB at each site, up to 253 for 19 (14 runs), and up to 249 for 16 (12 runs) | The limit for each home had a floor of 32 MiB, and assumed three homes on a node. It now follows the smallest budget and the homes in the topology, and is 16 MiB at 256. | `MemoryBudgetTest.AppendsAtAllSitesCommitUpToTheLimitOfTheBudget`, `MemoryPlanTest.AppendsOfAllHomesFitTheSmallestBudget` |
+
+Both have an upgrade step. The limit falls below 16 MiB if a node with a small budget stores shards of over three homes. The libraries then take such a rejection in `transact` for a conflict, and by reading retry until the timeout.
+One reservation for each request was not built: the peak is on the nodes that store the appends, and only the pieces know their sizes.
+
+The largest reads and writes together peaked at 273, 243 and 255 MiB in runs of up to 120 s, at a load average over 200. That stays open.

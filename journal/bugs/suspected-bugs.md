@@ -83,7 +83,7 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - `find_checkpointed_shards` may refuse an upgrade. **Reproduced and fixed:** [bug 99](99-upgrade-refuses-intact-directory.md).
 - A body that fails ignores a commit that an earlier release stored outside `id_partition`, and so reports a rejection. **True by reading,** and part of known issue 100: [bug 104](104-transact-rejects-committed-id.md) shows that another payer sends the same bytes.
 - A rebuild of 64 shards over a link of 2 MB/s moved 0.6 MB/s, on busy cores. **Reproduced in part, and open:** 100 MB took 102 s and ended with equal replicas. The link was nearly full, because it carried 184 MB. The cause of that excess was not examined.
-- With 440 MiB of rows in one shard on a volume of 1 GiB, overwrites were once refused for 60 s without a fault, and once, after a catch-up, until rows were deleted. **Reproduced, and open.** The rows almost reach the reserve, half of the volume.
+- With 440 MiB of rows in one shard on a volume of 1 GiB, overwrites were once refused for 60 s without a fault, and once, after a catch-up, until rows were deleted. **Reproduced, and fixed** as [bug 360](360-writes-stay-refused-above-the-reserve.md). The rows almost reach the reserve, half of the volume.
   After 45 MiB of overwrites, writes were refused for all 90 s that the run waited, because a store compacts only once its garbage is half of its live rows. `status` named the node, and writes resumed 17 s after half of the rows were deleted.
 - A local read's token was once 356 ms old at a `max_staleness` of 300 ms, at a load average above 150. **Reproduced, and no defect.** Under 234 pauses and isolations, 45,000 such reads were compared with the writers' confirmation times.
   Tokens were up to 737 ms old, but no read lacked a write that was older than 193 ms. The manual bounds only the latter ([bug 22](22-staleness-in-real-time.md)). With a `max_staleness` of 2 s, the same check found missing writes of 1.1 s.
@@ -91,4 +91,4 @@ Independent testers (models) of recovery and of the fixes left these from readin
 - A `transact` call of the shared history load got an id conflict at its repeat, in all 7 runs of one tester. **As documented** since [bug 24](24-transact-reports-other-request.md): each run of that body writes other random values. Another tester's 57,000 calls, checked against today's manual, showed no violation.
 - Simulator seed 6064266 on `27dc355`, the one failure in 100,000: two of three sites got an older disk 1.1 s apart, and the third never started again. **Fixed** by bug 117, as [its trace](../decisions/loosened-checks.md#the-simulators-second-restore) shows.
   A related sequence, in which the first site has recovered, is **open** as [bug 160](160-successive-restores.md).
-- After a catch-up had made a disk low, new data stayed refused with free space just above the reserve, because that state ends only at 9/8 of it. Deletes were admitted, and ended it. **As designed.**
+- After a catch-up had made a disk low, new data stayed refused with free space just above the reserve, because that state ends only at 9/8 of it. Deletes were admitted, and ended it. **Fixed** as bug 360 too.

@@ -16,7 +16,7 @@ import supervisor
 DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = DIRECTORY.parents[1]
 TABLE = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
-SCRIPTS_BY_ISSUE = TABLE["scripts"]
+SCRIPTS_BY_ISSUE = TABLE["scripts"] | TABLE["limits"]
 TIMEOUT_SECONDS = 180
 # The largest reproduction writes less than half of this.
 MIN_FREE_DISK_BYTES = 8 << 30
@@ -85,7 +85,7 @@ def test_promise_holds(script, script_runs):
 def test_manual_lists_the_issues_of_the_table():
     page = (SOURCE_DIRECTORY / "docs/reference/known-issues.md").read_text()
     rows = [line.strip("|").split("|") for line in page.splitlines() if re.match(r"\| \d", line)]
-    issues = {*SCRIPTS_BY_ISSUE, *TABLE["scenarios"], *TABLE["python_tests"]}
+    issues = {*TABLE["scripts"], *TABLE["scenarios"], *TABLE["python_tests"]}
     assert [row[0].strip() for row in rows] == sorted(issues, key=int)
     for row in rows:
         assert len(row) == 4 and all(map(str.strip, row)), "expected a trigger, an effect and a workaround"

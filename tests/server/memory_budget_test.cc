@@ -226,7 +226,7 @@ TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPuts) {
 
 // Each node stores the shards of three sites. The budget admits 16 MiB of appended values for each site.
 TEST_F(MemoryBudgetTest, AppendsAtAllSitesCommitUpToTheLimitOfTheBudget) {
-  v1::Transaction within_limit = make_largest_write("virginia/new");
+  v1::Transaction within_limit = make_put("virginia/index", "x");
   v1::Transaction beyond_limit = within_limit;
   beyond_limit.set_request_id("beyond");
   for (const std::string_view site : {"virginia", "oregon", "frankfurt", "tokyo", "singapore"}) {

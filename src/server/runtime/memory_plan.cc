@@ -85,7 +85,8 @@ uint64_t MemoryPlan::get_huge_page_bytes() const {
 
 uint64_t MemoryPlan::get_appended_bytes_per_home(size_t home_count) const {
   // After failovers, a node also holds a leader's copies for other homes, so fewer homes do not raise it.
-  return std::max((in_flight_bytes_ - kAppendHeadroomBytes) / kAppendCopyCount / std::max<size_t>(home_count, kReplicaCount),
+  return std::max((in_flight_bytes_ - kAppendHeadroomBytes) / kAppendCopyCount /
+                      std::max<size_t>(home_count, kReplicaCount),
                   kMaxValueBytes);
 }
 
@@ -138,7 +139,8 @@ uint64_t compute_append_limit(const ClusterConfig& config, const Topology& topol
   }
   uint64_t limit_bytes = UINT64_MAX;
   for (const auto& [node, homes] : homes_by_node) {
-    const MemoryPlan plan(config.nodes[node < config.nodes.size() ? node : own_node].resources.memory_budget_bytes);
+    const MemoryPlan plan(
+        config.nodes[node < config.nodes.size() ? node : own_node].resources.memory_budget_bytes);
     limit_bytes = std::min(limit_bytes, plan.get_appended_bytes_per_home(homes.size()));
   }
   return limit_bytes;
