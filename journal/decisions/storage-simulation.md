@@ -89,4 +89,5 @@ cache.
 - Threads are preempted only at locks, waits and file operations. Races between atomics are left to ThreadSanitizer.
 - The model of epochs replaces the protocol, so no run has both the real protocol and the real store.
 - A shard gets at most about 24 MiB of writes. Limits that need more, such as that of a 1 GiB write buffer, are not reached.
-- Directories are never unmounted, and files have no hard links. `tests/storage` covers both.
+- Directories are never unmounted; `tests/storage` covers that.
+- The seeds of the program never split a store. `SimulatedFork` does, on one node, with kills and power losses at random file operations.

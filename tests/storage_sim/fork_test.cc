@@ -167,5 +167,16 @@ TEST(SimulatedFork, BothStoresKeepTheirRowsThroughCrashesAndPowerLosses) {
   }
 }
 
+TEST(SimulatedFork, DetectsASkippedDirectorySync) {
+  const auto simulation = [](RunContext& context) {
+    context.planted_bug = PlantedBug::kSkipDirectorySync;
+    (new ForkRun(context))->run_processes();
+  };
+  std::string failure;
+  for (uint64_t seed = 1; seed <= 2000 && failure.find("child") == std::string::npos; ++seed)
+    failure = run_in_child_process(seed, false, simulation).failure;
+  EXPECT_THAT(failure, testing::HasSubstr("child"));
+}
+
 }  // namespace
 }  // namespace tideline::storage_sim
