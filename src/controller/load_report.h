@@ -61,13 +61,15 @@ struct LoadReport {
   // WakeDelayMeter::get_average, or 0 if it is not measured or the node itself uses most of its cores.
   // Requires kVersion6.
   uint32_t wake_delay_us = 0;
+  // No shard of `topology_version` was split for at least this long. Requires kVersion6.
+  uint32_t split_age_seconds = 0;
 
   // A report is the end of its message.
   void visit_fields(auto& visit) {
     visit(topology_version, worker_count, spare_disk_bytes, is_impaired, is_overloaded, round_trips_ms,
           replicas);
-    if (visit.has_trailing_field(!dominated_shards.empty() || wake_delay_us > 0)) visit(dominated_shards);
-    if (visit.has_trailing_field(wake_delay_us > 0)) visit(wake_delay_us);
+    if (visit.has_trailing_field(!dominated_shards.empty() || wake_delay_us > 0 || split_age_seconds > 0))
+      visit(dominated_shards, wake_delay_us, split_age_seconds);
   }
 };
 

@@ -46,6 +46,7 @@ NodeId find_node_without_split_space(const Topology& topology, const ClusterLoad
 
 std::optional<std::string> SplitPlanner::plan_split(Topology& topology, const ClusterLoad& load, Time now) {
   record_new_shards(topology, now);
+  apply_split_ages(topology, load, now);
   // A split waits for the transactions with all other shards. This also awaits the previous split.
   const auto is_complete = [](const ShardLoad& shard) {
     return shard.leader != kNoNode && shard.complete_copy_count >= kReplicaCount;
@@ -68,6 +69,15 @@ void SplitPlanner::record_new_shards(const Topology& topology, Time now) {
       split_times_[split->parent] = now;
     split_times_.push_back(now);
   }
+}
+
+void SplitPlanner::apply_split_ages(const Topology& topology, const ClusterLoad& load, Time now) {
+  std::chrono::seconds age(0);
+  for (const NodeLoad& node : load.nodes) {
+    if (node.report != nullptr && node.report->topology_version == topology.version)
+      age = std::max(age, std::chrono::seconds(node.report->split_age_seconds));
+  }
+  for (Time& split_time : split_times_) split_time = std::min(split_time, now - age);
 }
 
 std::string SplitPlanner::find_reason(const Topology& topology, const ClusterLoad& load, ShardId shard,

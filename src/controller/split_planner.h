@@ -23,6 +23,8 @@ class SplitPlanner {
 
  private:
   void record_new_shards(const Topology& topology, Time now);
+  // Lowers the times that this planner has only assumed, as far as the nodes have observed.
+  void apply_split_ages(const Topology& topology, const ClusterLoad& load, Time now);
   // Returns why `shard` needs a split, or an empty string.
   std::string find_reason(const Topology& topology, const ClusterLoad& load, ShardId shard, Time now) const;
 

@@ -101,7 +101,8 @@ LoadReport ModelCluster::make_report(NodeId node) {
                     .spare_disk_bytes = disk_bytes.contains(node) ? disk_bytes[node] : kDefaultDiskBytes,
                     .is_overloaded = overloaded_nodes.contains(node),
                     .dominated_shards = dominated_shards,
-                    .wake_delay_us = wake_delays_us.contains(node) ? wake_delays_us[node] : 200};
+                    .wake_delay_us = wake_delays_us.contains(node) ? wake_delays_us[node] : 200,
+                    .split_age_seconds = split_age_.measure_age_seconds(topology, now_)};
   static const std::vector<SiteConfig> sites = make_default_sites();
   for (const Duration round_trip : sites[topology.nodes[node].site].round_trips)
     report.round_trips_ms.push_back(round_trip / std::chrono::milliseconds(1));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "controller/controller.h"
+#include "controller/split_age_meter.h"
 
 namespace tideline {
 
@@ -63,6 +64,7 @@ class ModelCluster {
   const ControllerOptions options_;
   Time now_ = Time(std::chrono::hours(24));
   AbsenceTracker absences_;
+  SplitAgeMeter split_age_;
   std::optional<Controller> controller_;
   std::vector<ModelShard> shards_;
 };

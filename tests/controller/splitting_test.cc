@@ -35,6 +35,19 @@ TEST(Splitting, HalvesABusyShardUntilEachPartIsBelowTheLimit) {
   EXPECT_EQ(cluster.count_changes("splitting shard 2, which writes 61440 KiB/s"), 1);
 }
 
+TEST(Splitting, NewControllersNeitherPostponeNorHastenASplit) {
+  ModelCluster cluster(kShardCount);
+  cluster.topology.cluster_version = kVersion6;
+  cluster.log_rates[2] = 60 * kMebibyte;
+  for (int minute = 1; minute <= 19; ++minute) {
+    cluster.restart_controller();
+    run_with_divided_rates(cluster, 1min, 50);
+    if (minute != 10) {
+      EXPECT_EQ(cluster.topology.splits.get_count(), minute < 10 ? 0 : 1) << "after minute " << minute;
+    }
+  }
+}
+
 TEST(Splitting, StopsAtAShardThatOnePartitionDominates) {
   ModelCluster cluster(kShardCount);
   cluster.log_rates[2] = 60 * kMebibyte;

@@ -26,7 +26,8 @@ LoadReport LoadReporter::make_report(const Topology& topology, const std::vector
   LoadReport report{.topology_version = topology.version,
                     .worker_count = static_cast<uint32_t>(workers.size()),
                     .spare_disk_bytes = monitor_.get_disk_monitor().get_spare_bytes(),
-                    .round_trips_ms = list_round_trips(topology, links)};
+                    .round_trips_ms = list_round_trips(topology, links),
+                    .split_age_seconds = split_age_.measure_age_seconds(topology, now)};
   std::map<ShardId, uint64_t> store_sizes = monitor_.get_runtime().get_storage().get_store_sizes();
   std::map<ShardId, RateMeter> earlier_rates = std::exchange(log_rates_, {});
   uint64_t refusal_count = 0;

@@ -6,6 +6,7 @@
 
 #include "controller/load_report.h"
 #include "controller/rate_meter.h"
+#include "controller/split_age_meter.h"
 #include "server/monitoring/node_monitor.h"
 
 namespace tideline {
@@ -21,6 +22,7 @@ class LoadReporter {
  private:
   const NodeMonitor& monitor_;
   uint64_t refusal_count_ = 0;
+  SplitAgeMeter split_age_;
   // Of the complete replicas. One that catches up applies much more than its shard's load.
   std::map<ShardId, RateMeter> log_rates_;
 };
