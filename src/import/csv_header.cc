@@ -62,6 +62,7 @@ CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& r
   input.clear();
   CsvHeader best_header;
   ptrdiff_t best_match_count = 0;
+  std::vector<std::string_view> skipped_records;
   std::string_view text = remove_byte_order_mark(prefix);
   for (uint64_t line_number = 1; line_number <= kMaxHeaderLineNumber && !text.empty(); ++line_number) {
     const std::string_view record = find_first_record(text);
@@ -74,12 +75,18 @@ CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& r
       best_header = std::move(header);
     }
     if (best_match_count == std::ssize(required_names)) break;
+    skipped_records.push_back(record);
     // A title may have an unbalanced quote, so the next candidate starts on the next line.
     text.remove_prefix(std::min(text.size(), text.find_first_of("\r\n")));
     if (text.starts_with('\r')) text.remove_prefix(1);
     if (text.starts_with('\n')) text.remove_prefix(1);
   }
   for (const std::string& name : required_names) best_header.require_column(name, hint);
+  for (size_t index = 0; index < skipped_records.size(); ++index) {
+    CsvHeader record = parse_header(skipped_records[index], best_header.delimiter, index + 1);
+    if (record.column_names.size() == best_header.column_names.size())
+      best_header.preceding_records[record.line_number] = std::move(record.column_names);
+  }
   input.seekg(text.data() - prefix.data());
   return best_header;
 }

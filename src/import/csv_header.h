@@ -2,6 +2,7 @@
 #pragma once
 
 #include <istream>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,8 @@ struct CsvHeader {
   std::vector<std::string> column_names;
   char delimiter = ',';
   uint64_t line_number = 1;
+  // The fields of the earlier records that have one for each column, by line number.
+  std::map<uint64_t, std::vector<std::string>> preceding_records;
 
   // Ignores ASCII case. Throws InputError if several columns have `name`.
   std::optional<size_t> find_column(const std::string& name) const;

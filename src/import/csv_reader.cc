@@ -1,5 +1,8 @@
 #include "import/csv_reader.h"
 
+#include <algorithm>
+#include <span>
+
 #include "import/csv_header.h"
 #include "import/csv_keys.h"
 #include "import/csv_records.h"
@@ -23,6 +26,26 @@ void read_data_records(std::istream& input, const CsvHeader& header,
   });
 }
 
+// Sorting a file moves its header after some of its records, which must not pass for titles.
+void refuse_data_before_header(const CsvHeader& header, size_t partition_index,
+                               std::span<const size_t> integer_indexes,
+                               std::span<const size_t> bytes_indexes) {
+  for (const auto& entry : header.preceding_records) {
+    const std::vector<std::string>& fields = entry.second;
+    const auto has_value = [&](size_t index) { return !fields[index].empty(); };
+    const auto is_number = [&](size_t index) {
+      return has_value(index) && fields[index].find_first_not_of("0123456789+-., ") == std::string::npos;
+    };
+    const bool has_row = std::ranges::any_of(integer_indexes, has_value)
+                             ? std::ranges::any_of(integer_indexes, is_number)
+                             : std::ranges::any_of(bytes_indexes, has_value);
+    if (has_value(partition_index) && has_row)
+      throw InputError(entry.first, fmt::format("a record precedes the header of line {}; move the header "
+                                                "above it, or delete the line if it is a title",
+                                                header.line_number));
+  }
+}
+
 void set_value(InputRow& row, Kind kind, std::string_view text, std::string_view column_name) {
   row.kind = kind;
   row.integer = kind == Kind::kInteger ? parse_input_integer(text, column_name, row.line_number) : 0;
@@ -39,6 +62,10 @@ void read_row_records(std::istream& input, InputRowVisitor visit_row) {
   const std::optional<size_t> bytes_index = header.find_column("bytes");
   if (!integer_index && !bytes_index)
     throw InputError(header.line_number, R"(expected a column "integer" or "bytes")");
+  const auto make_span = [](const std::optional<size_t>& index) {
+    return index ? std::span(&*index, 1) : std::span<const size_t>();
+  };
+  refuse_data_before_header(header, partition_index, make_span(integer_index), make_span(bytes_index));
   read_data_records(input, header, [&](const CsvRecord& record) {
     InputRow row{{parse_csv_key(record.fields[partition_index], "partition", record.line_number),
                   parse_csv_key(record.fields[item_index], "item", record.line_number)},
@@ -62,6 +89,9 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
   std::vector<size_t> column_indexes;
   column_indexes.reserve(names.size());
   for (const std::string& name : names) column_indexes.push_back(header.require_column(name));
+  const std::span<const size_t> item_indexes = std::span(column_indexes).first(item_count);
+  refuse_data_before_header(header, column_indexes.back(), item_indexes.first(mapping.integer_columns.size()),
+                            item_indexes.subspan(mapping.integer_columns.size()));
   read_data_records(input, header, [&](const CsvRecord& record) {
     InputRow row{{parse_csv_key(record.fields[column_indexes.back()], names.back(), record.line_number)},
                  record.line_number};

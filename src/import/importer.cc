@@ -80,6 +80,9 @@ ImportStatus write_batches(const ImportOptions& options, ImportProgress& progres
     } else {
       progress.confirmed.is_resent = true;
     }
+    std::set<uint32_t>& later_batches = progress.later_confirmed_batches;
+    later_batches.insert(status.later_confirmed_batches.begin(), status.later_confirmed_batches.end());
+    later_batches.erase(later_batches.begin(), later_batches.lower_bound(progress.confirmed.batch_count));
     write_progress_file(options.progress_file, progress);
     return status;
   };
@@ -124,7 +127,8 @@ ImportStatus run_import(const ImportOptions& options) {
   if (!options.renews_expired_ids || !status.failure || status.failure->outcome != client::Outcome::kExpired)
     return status;
   progress.import_id = client::generate_request_id();
-  progress.renewal = {progress.confirmed.batch_count, progress.sent_batch_count};
+  progress.renewal = {progress.confirmed.batch_count, progress.sent_batch_count,
+                      progress.later_confirmed_batches};
   write_progress_file(options.progress_file, progress);
   return write_batches(options, progress);
 }

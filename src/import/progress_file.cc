@@ -14,6 +14,7 @@ using nlohmann::json;
 constexpr std::string_view kFormat = "tideline-import-progress 1";
 // For a file with conflicts, a renewal or is_resent, which 0.3.0 would ignore.
 constexpr std::string_view kExtendedFormat = "tideline-import-progress 2";
+constexpr char kLaterBatchesKey[] = "later_confirmed_batches";
 constexpr size_t kMaxListedConflictCount = 10;
 constexpr size_t kUuidBytes = 16;
 
@@ -66,7 +67,9 @@ ImportProgress read_progress_file(const std::filesystem::path& path) {
     }
     progress.confirmed.is_resent = object.value("is_resent", false);
     if (const auto renewal = object.find("renewal"); renewal != object.end())
-      progress.renewal = {renewal->at("confirmed_batch_count"), renewal->at("sent_batch_count")};
+      progress.renewal = {renewal->at("confirmed_batch_count"), renewal->at("sent_batch_count"),
+                          renewal->value(kLaterBatchesKey, std::set<uint32_t>())};
+    progress.later_confirmed_batches = object.value(kLaterBatchesKey, std::set<uint32_t>());
     if (progress.import_id.size() != kUuidBytes) throw std::runtime_error("import_id is not a UUID");
     return progress;
   } catch (const std::exception& error) {
@@ -93,7 +96,8 @@ void write_progress_file(const std::filesystem::path& path, const ImportProgress
                  {"batch_count", progress.confirmed.batch_count},
                  {"id_partition", absl::BytesToHexString(progress.confirmed.id_partition)},
                  {"token", absl::BytesToHexString(progress.confirmed.token)},
-                 {"sent_batch_count", progress.sent_batch_count}};
+                 {"sent_batch_count", progress.sent_batch_count},
+                 {kLaterBatchesKey, progress.later_confirmed_batches}};
   if (conflicts.row_count > 0) {
     object["conflicts"] = {{"row_count", conflicts.row_count},
                            {"uncertain_row_count", conflicts.uncertain_row_count},
@@ -102,7 +106,8 @@ void write_progress_file(const std::filesystem::path& path, const ImportProgress
   if (progress.confirmed.is_resent) object["is_resent"] = true;
   if (progress.renewal) {
     object["renewal"] = {{"confirmed_batch_count", progress.renewal->confirmed_batch_count},
-                         {"sent_batch_count", progress.renewal->sent_batch_count}};
+                         {"sent_batch_count", progress.renewal->sent_batch_count},
+                         {kLaterBatchesKey, progress.renewal->later_confirmed_batches}};
   }
   replace_file(path, object.dump() + "\n");
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "import/input_file.h"
 #include "model/topology.h"
@@ -39,6 +40,10 @@ struct IdRenewal {
   uint32_t confirmed_batch_count = 0;
   // The others below this count may have been applied, so they must overwrite nothing.
   uint32_t sent_batch_count = 0;
+  // ImportProgress::later_confirmed_batches at that time. They must never be sent again either.
+  std::set<uint32_t> later_confirmed_batches;
+
+  bool has_confirmed_batches() const { return confirmed_batch_count > 0 || !later_confirmed_batches.empty(); }
 };
 
 struct ImportProgress {
@@ -52,6 +57,8 @@ struct ImportProgress {
   // No batch with this or a higher index can have been applied.
   uint32_t sent_batch_count = 0;
   std::optional<IdRenewal> renewal;
+  // The batches after `confirmed` that any run has confirmed, as while one shard has no leader.
+  std::set<uint32_t> later_confirmed_batches;
 };
 
 // Both throw std::runtime_error with the path and the cause.

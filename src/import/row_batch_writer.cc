@@ -41,23 +41,24 @@ RowBatchWriter::RowBatchWriter(client::ClientOptions options, const ImportProgre
   if (is_stored_in_cluster(progress.confirmed)) status_.confirmed = progress.confirmed;
   skipped_batch_count_ = status_.confirmed.batch_count;
   // After a renewal, verify_skipped_rows finds the conflicts of the skipped batches again.
-  if (renewal_.confirmed_batch_count == 0) status_.conflicts = status_.confirmed.conflicts;
+  if (!renewal_.has_confirmed_batches()) status_.conflicts = status_.confirmed.conflicts;
 }
 
 bool RowBatchWriter::write_batch(RowBatch rows) {
   const uint32_t batch_index = next_batch_index_++;
   const size_t row_count = rows.get_row_count();
-  const bool is_skipped = batch_index < skipped_batch_count_;
+  const bool is_skipped =
+      batch_index < skipped_batch_count_ || renewal_.later_confirmed_batches.contains(batch_index);
   {
     const std::lock_guard lock(mutex_);
     if (status_.failure) return false;
-    if (is_skipped && renewal_.confirmed_batch_count == 0) {
+    if (is_skipped && !renewal_.has_confirmed_batches()) {
       status_.confirmed_row_count += row_count;
       return true;
     }
     ++pending_request_count_;
   }
-  submit_request({.batch = std::make_shared<Batch>(Batch{std::move(rows), batch_index}),
+  submit_request({.batch = std::make_shared<Batch>(Batch{std::move(rows), batch_index, is_skipped}),
                   .end_index = row_count,
                   .is_read = is_skipped});
   return true;
@@ -70,7 +71,9 @@ bool RowBatchWriter::wait_until_idle(std::chrono::milliseconds timeout) {
 
 ImportStatus RowBatchWriter::get_status() const {
   const std::lock_guard lock(mutex_);
-  return status_;
+  ImportStatus status = status_;
+  for (const auto& [index, batch] : later_batches_) status.later_confirmed_batches.push_back(index);
+  return status;
 }
 
 // The result is a UUIDv7 with the time of the import's start.
@@ -89,7 +92,7 @@ bool RowBatchWriter::is_stored_in_cluster(const ConfirmedPrefix& confirmed) {
   const client::Result read =
       client_.execute(client::Transaction().get(confirmed.id_partition, ""),
                       {.read_mode = client::ReadMode::kLocal, .token = confirmed.token});
-  if (renewal_.confirmed_batch_count > 0) {
+  if (renewal_.has_confirmed_batches()) {
     if (read.is_snapshot()) return true;
     throw std::runtime_error(fmt::format(
         "cannot verify that the cluster has the rows of the progress file ({}); repeat the command, "
@@ -152,7 +155,7 @@ void RowBatchWriter::handle_result(const Request& request, const client::Result&
   if (result.is_committed() && result.has_expired_results && request.number > 1) {
     submit_part(request.begin_index, request.end_index, request.number, /*is_read=*/true);
     --request.batch->pending_request_count;
-  } else if (result.is_committed() && request.batch->index < skipped_batch_count_) {
+  } else if (result.is_committed() && request.batch->is_skipped) {
     verify_skipped_rows(request, result);
   } else if (result.is_committed()) {
     record_commit(request, result);
@@ -183,6 +186,7 @@ void RowBatchWriter::verify_skipped_rows(const Request& request, const client::R
     if (!has_row_value(value, row))
       status_.conflicts.add_conflicts({1, 1, {{row.line_number, describe_key(row)}}});
   }
+  if (request.batch->index >= skipped_batch_count_) finish_request(*request.batch);
 }
 
 void RowBatchWriter::record_commit(const Request& request, const client::Result& result) {
@@ -196,9 +200,13 @@ void RowBatchWriter::record_commit(const Request& request, const client::Result&
     if (has_row_value(value, row)) continue;
     batch.conflicts.add_conflicts({1, is_uncertain ? 1U : 0U, {{row.line_number, describe_key(row)}}});
   }
-  ConfirmedPrefix& confirmed = status_.confirmed;
-  confirmed.token = std::max(confirmed.token, result.token);
+  status_.confirmed.token = std::max(status_.confirmed.token, result.token);
+  finish_request(batch);
+}
+
+void RowBatchWriter::finish_request(Batch& batch) {
   if (--batch.pending_request_count > 0) return;
+  ConfirmedPrefix& confirmed = status_.confirmed;
   status_.conflicts.add_conflicts(batch.conflicts);
   later_batches_.emplace(
       batch.index, ConfirmedBatch{std::string(batch.rows.get_row(0).partition), std::move(batch.conflicts)});

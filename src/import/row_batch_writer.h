@@ -31,6 +31,7 @@ struct ImportStatus {
   Conflicts conflicts;
   MissingRows missing_rows;
   ConfirmedPrefix confirmed;
+  std::vector<uint32_t> later_confirmed_batches;
   // Of the requests that have ended, none from this or a later batch can have had an effect in this run.
   uint32_t sent_batch_count = 0;
   // The first result that was neither a commit nor an expected rejection.
@@ -53,6 +54,8 @@ class RowBatchWriter {
   struct Batch {
     RowBatch rows;
     uint32_t index = 0;
+    // An earlier run has confirmed it, so this one only compares its values.
+    bool is_skipped = false;
     size_t pending_request_count = 1;
     Conflicts conflicts;
   };
@@ -79,6 +82,7 @@ class RowBatchWriter {
   void handle_result(const Request& request, const client::Result& result);
   void verify_skipped_rows(const Request& request, const client::Result& result);
   void record_commit(const Request& request, const client::Result& result);
+  void finish_request(Batch& batch);
 
   const std::string import_id_;
   const bool overwrites_;

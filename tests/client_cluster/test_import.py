@@ -13,7 +13,7 @@ from pathlib import Path
 
 from local_cluster import BUILD_DIRECTORY, run_cluster
 
-from tideline import Client, ClientOptions, Expired, Transaction
+from tideline import Client, ClientOptions, Expired, TlsOptions, Transaction
 
 COLUMNS = ("--partition", "account", "--integer", "balance")
 FAST_OPTIONS = ("--round-trip-scale", "0.1", "--memory", "512MiB")
@@ -128,10 +128,10 @@ def edit_progress_file(accounts, **fields):
     path.write_text(json.dumps({name: value for name, value in progress.items() if value is not None}))
 
 
-def wait_for_expiry(cluster):
+def wait_for_expiry(cluster, tls=None):
     """Wait until every shard has forgotten the request ids so far."""
     options = {"request_id": "late", "request_time": datetime.now(UTC)}
-    with Client(cluster.endpoints, ClientOptions(timeout=120)) as client:
+    with Client(cluster.endpoints, ClientOptions(timeout=120, tls=tls)) as client:
         for index in range(100):
             transaction = Transaction().put(f"expiry/{index}", "item", 1)
             wait_until(lambda: isinstance(client.execute(transaction, **options), Expired))
@@ -183,6 +183,37 @@ def test_import_resumes_after_its_request_ids_have_expired(tmp_path):
             assert b"are absent, the first from line 3." in process.stderr
         expected = {index: index for index in range(1500) if index != 1} | {2: 7, 502: 507}
         assert read_balances(cluster, "late/") == expected
+
+
+def test_renewal_repeats_no_batch_that_was_confirmed_after_an_unconfirmed_one(tmp_path):
+    # With --endpoint, each batch has 500 consecutive rows.
+    path = tmp_path / "accounts.csv"
+    accounts = write_accounts(path, "denied/", 500)
+    path.write_text(path.read_text() + "permitted/1,1\npermitted/2,2\n")
+    with run_cluster(tmp_path, "--tls", *FAST_OPTIONS) as cluster:
+        target = ["--endpoint", cluster.endpoints[0], "--tls-dir", cluster.directory / "tls"]
+
+        def run_import(*options):
+            command = [BUILD_DIRECTORY / "tideline", "import", accounts, *COLUMNS, *target, *options]
+            return subprocess.run(command, capture_output=True, text=True)
+
+        assert run_import().returncode == 0
+        initialize_cluster_again(cluster)
+        edit_progress_file(accounts, batch_count=0)
+        cluster.set_grant([""], ["permitted/"])
+        # The denial of the first batch may arrive before the last one is sent.
+        wait_until(lambda: run_import().returncode == 1 and read_balances(cluster, "permitted/"))
+        cluster.set_grant([""], [""])
+        cluster.run_command("delete", "permitted/1", "balance")
+        cluster.run_command("retention", "set", "--request-ids", "1s", "--confirm")
+        names = ("ca.crt", "client-client.crt", "client-client.key")
+        wait_for_expiry(cluster, TlsOptions(*(cluster.directory / "tls" / name for name in names)))
+        cluster.run_command("retention", "set", "--request-ids", "forever", "--confirm")
+        for _ in range(2):
+            process = run_import("--renew-ids")
+            assert process.returncode == 2 and "are absent, the first from line 502." in process.stderr
+        assert read_balances(cluster, "permitted/") == {2: 2}
+        assert len(read_balances(cluster, "denied/")) == 500
 
 
 def initialize_cluster_again(cluster):

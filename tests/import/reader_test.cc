@@ -226,6 +226,16 @@ TEST(CsvReader, ReadsAHeaderWithAQuotedLineBreak) {
   EXPECT_THAT(read_error(kAccountCsv, start + "x,a,y,1.5,\r\n"), HasSubstr("line 5: "));
 }
 
+TEST(CsvReader, RefusesRecordsThatPrecedeTheHeader) {
+  const std::string table = "account,balance,name\nb,2,\n";
+  for (const std::string record : {"1001,5,Ann\n", "1001,12.50,\n", "1001,,\"Ann\nLee\"\n"})
+    EXPECT_THAT(read_error(kAccountCsv, "Title\n" + record + table), HasSubstr("line 2: a record precedes"));
+  EXPECT_THAT(read_error(kRowCsv, "a,balance,5\npartition,item,integer\n"),
+              HasSubstr("line 1: a record precedes"));
+  EXPECT_THAT(read_rows(kAccountCsv, "Accounts,,\nExported by,Ann,Lee\n,2027,\n" + table),
+              ElementsAre("b|balance|2"));
+}
+
 TEST(CsvReader, TakesABlankFieldBesideAnIntegerAsEmpty) {
   const std::string header = "partition, item, integer, bytes\n";
   EXPECT_THAT(read_rows(kRowCsv, header + "a, balance, 5, \n"), ElementsAre("a|balance|5"));
