@@ -3,13 +3,14 @@
 import json
 import shutil
 import socket
+import struct
 import subprocess
 import time
 import tomllib
 from contextlib import ExitStack, contextmanager
 from datetime import datetime, timedelta, timezone
 
-from local_cluster import BUILD_DIRECTORY, LocalCluster
+from local_cluster import BUILD_DIRECTORY, SOURCE_DIRECTORY, LocalCluster
 
 from tideline import Client, ClientOptions, Transaction
 
@@ -37,6 +38,22 @@ def find_free_ports(count):
     with ExitStack() as stack:
         sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
         return [listener.getsockname()[1] for listener in sockets]
+
+
+def build_fault_shim(directory):
+    """Return the variables with which nodes and archivers take their faults from set_node_faults."""
+    shim_path = directory / "fault_shim.so"
+    source_path = SOURCE_DIRECTORY / "tests/reproductions/fault_shim.c"
+    subprocess.run(["gcc", "-w", "-shared", "-fPIC", "-o", shim_path, source_path], check=True)
+    for site in SITES:
+        (directory / f"{site}-1.control").write_bytes(bytes(4096))
+    return {"LD_PRELOAD": str(shim_path), "FAULT_SHIM_DIRECTORY": str(directory)}
+
+
+def set_node_faults(directory, site, clock_offset_s=0, write_errno=0, path_pattern=""):
+    """Write the struct Control of fault_shim.c, which running processes have mapped."""
+    with (directory / f"{site}-1.control").open("r+b") as file:
+        file.write(struct.pack("40xqq40x128s", write_errno, clock_offset_s, path_pattern.encode()))
 
 
 def read_status(url, *options):

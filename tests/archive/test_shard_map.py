@@ -1,5 +1,6 @@
 """An archive records how the nodes map partitions to shards, also if the cluster file says otherwise."""
 
+import re
 import shutil
 import subprocess
 
@@ -54,6 +55,31 @@ def test_an_archive_that_is_created_during_an_outage_gets_the_stored_map(cluster
         assert not writer.poll()
     cluster.run_command("backup", "--to", url)
     assert b"tokyo/" in (url / "cluster").read_bytes()
+
+
+def test_a_node_reads_only_its_own_shards_after_a_split(tmp_path):
+    """The others may have data that its site is not permitted to store."""
+    url, config = tmp_path / "archive", tmp_path / "cluster/cluster.toml"
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=SHARD_COUNT) as cluster:
+        take_snapshot(cluster, range(50))
+        cluster.run_command("split-shard", "0", "--timeout=120s")
+        rows = take_snapshot(cluster, range(50, 100))[1]
+        cluster.run_command("backup", "--to", url)
+    run_tideline("restore", "--from", url, "--dir", config.parent)
+    shutil.rmtree(config.parent / "data")
+    error = run_tideline("restore", "--from", url, "--config", config, "--node=tokyo-1", expected_status=1)
+    pattern = re.compile('cluster_id = ".*"')
+    config.write_text(pattern.sub(pattern.search(error)[0], config.read_text()))
+    for site in SITES:
+        partial_url = shutil.copytree(url, tmp_path / site)
+        if site == "virginia":
+            # Its node has no copy of Tokyo's shard.
+            for path in partial_url.glob("log/0003/*/*"):
+                path.write_bytes(bytes(path.stat().st_size))
+        run_tideline("restore", "--from", partial_url, "--config", config, f"--node={site}-1")
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=SHARD_COUNT) as cluster:
+        assert take_snapshot(cluster, [])[1] == rows
+        cluster.run_command("compare-replicas")
 
 
 def test_a_restore_refuses_to_keep_the_tables_of_a_wrong_map(cluster, tmp_path):

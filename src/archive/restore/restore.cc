@@ -62,6 +62,7 @@ class Restore {
         cluster_id_(config.cluster_id),
         sources_(catalog.select_bases(clock)),
         topology_(config.make_topology()),
+        has_same_map_(archive.get_shard_map() == ShardMap::from_topology(topology_)),
         // Replicas with different term ids would refuse each other.
         term_id_(static_cast<TermId>(hash_bytes(config.cluster_id, clock)) | 1),
         nodes_(std::move(nodes)),
@@ -75,7 +76,7 @@ class Restore {
   }
 
   void run_restore() {
-    if (has_same_shards()) {
+    if (has_same_map_ && sources_.size() == topology_.shards.size()) {
       restore_same_shards();
     } else {
       restore_other_shards();
@@ -86,9 +87,10 @@ class Restore {
   }
 
  private:
-  bool has_same_shards() const {
-    return archive_.get_shard_map() == ShardMap::from_topology(topology_) &&
-           sources_.size() == topology_.shards.size();
+  // Returns the shard from whose splits the archived `shard` results.
+  ShardId find_bucket(ShardId shard) const {
+    while (catalog_.shards[shard].origin) shard = catalog_.shards[shard].origin.value().parent;
+    return shard;
   }
 
   // Release 0.3.0 recorded the shard map of the cluster file if no node answered when it created an archive.
@@ -184,7 +186,7 @@ class Restore {
   LoadedShard load_shard(const RestoreSource& source, const Path& directory, const FileOwner& owner,
                          Progress& progress) const {
     const auto [base_shard, manifest] = download_base(source, directory, progress);
-    if (has_same_shards()) check_table_shard(source.shard, manifest);
+    if (has_same_map_) check_table_shard(find_bucket(source.shard), manifest);
     auto store = std::make_unique<OfflineStore>(directory, owner, reset_checkpoint(manifest));
     Horizons horizons;
     const LogCursor cursor = replay_shard(source.shard, clock_, base_shard,
@@ -208,11 +210,11 @@ class Restore {
       cursor = *std::move(child_cursor);
     }
     ArchiveSource source(archive_, catalog_.shards[shard].logs);
-    const bool checks_rows = has_same_shards();
+    const ShardId bucket = find_bucket(shard);
     replay_to_clock(
         cursor, source, clock, horizons,
         [&](const RowKey& key, const Value& value) {
-          if (checks_rows) check_row_shard(shard, key);
+          if (has_same_map_) check_row_shard(bucket, key);
           store.write_row(key, value, horizons);
         },
         [&](size_t byte_count) { progress.add_bytes(byte_count); });
@@ -258,27 +260,36 @@ class Restore {
       stores[shard] = std::make_unique<OfflineStore>(
           directory.get_store_directory(shard), directory.get_owner(), reset_checkpoint({}), buffer_bytes);
     });
-    const Horizons horizons = route_rows(stores);
+    const std::vector<std::vector<Horizons>> horizons = route_rows(stores);
     Progress progress("writing", shards_.size(), "new shards");
     run_in_parallel(shards_.size(), choose_thread_count(), [&](size_t index) {
-      keep_horizons(horizons, *stores[shards_[index]]);
+      keep_horizons(combine_shard_horizons(horizons[has_same_map_ ? shards_[index] : ShardId(0)]),
+                    *stores[shards_[index]]);
       copy_to_replicas(shards_[index], std::move(stores[shards_[index]]));
       progress.finish_item();
     });
   }
 
-  // Returns the combined horizons of the archived shards.
-  Horizons route_rows(const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
-    std::vector<Horizons> shard_horizons(sources_.size());
-    Progress progress("reading", sources_.size(), "archived shards");
-    run_in_parallel(sources_.size(), choose_thread_count(), [&](size_t shard) {
-      const RestoredDirectory& directory = *directories_[nodes_[shard % nodes_.size()]];
+  // Returns the horizons of the archived shards, by bucket with has_same_map_, and otherwise in one list.
+  std::vector<std::vector<Horizons>> route_rows(
+      const std::vector<std::unique_ptr<OfflineStore>>& stores) const {
+    // The sites of these nodes may not be permitted to store the other shards.
+    std::vector<RestoreSource> sources = sources_;
+    if (has_same_map_)
+      std::erase_if(sources, [&](const RestoreSource& source) { return !stores[find_bucket(source.shard)]; });
+    std::vector<Horizons> shard_horizons(sources.size());
+    Progress progress("reading", sources.size(), "archived shards");
+    run_in_parallel(sources.size(), choose_thread_count(), [&](size_t index) {
+      const ShardId shard = sources[index].shard;
+      const RestoredDirectory& directory = has_same_map_ ? *list_directories(find_bucket(shard)).front()
+                                                         : *directories_[nodes_[index % nodes_.size()]];
       const Path path = directory.get_scratch_directory() / std::to_string(shard);
-      LoadedShard source = load_shard(sources_[shard], path, directory.get_owner(), progress);
-      shard_horizons[shard] = source.store->get_horizons();
+      LoadedShard source = load_shard(sources[index], path, directory.get_owner(), progress);
+      shard_horizons[index] = source.store->get_horizons();
       source.store->visit_rows([&](Tree tree, std::string_view stored_key, std::string_view encoded_value) {
         const RowKey key = decode_stored_key(tree, stored_key);
         if (!source.partitions.contains(key.partition, key.partition_hash)) return;
+        if (has_same_map_) check_row_shard(find_bucket(shard), key);
         Value value;
         if (!decode(encoded_value, value)) throw_error("a table of shard {} has a malformed value", shard);
         if (const auto& store = stores[topology_.find_shard(key.partition, key.partition_hash)])
@@ -288,7 +299,11 @@ class Restore {
       remove_path(path);
       progress.finish_item();
     });
-    return combine_shard_horizons(shard_horizons);
+    std::vector<std::vector<Horizons>> horizons(stores.size());
+    for (size_t index = 0; index < sources.size(); ++index)
+      horizons[has_same_map_ ? find_bucket(sources[index].shard) : ShardId(0)].push_back(
+          shard_horizons[index]);
+    return horizons;
   }
 
   const Archive& archive_;
@@ -298,6 +313,8 @@ class Restore {
   // Without a split before clock_, it is indexed by the archived ShardId.
   const std::vector<RestoreSource> sources_;
   const Topology topology_;
+  // Each new shard then has the rows of one archived bucket and its children.
+  const bool has_same_map_;
   const TermId term_id_;
   const std::vector<NodeId> nodes_;
   // Indexed by NodeId. Null unless the node is in nodes_.
