@@ -10,6 +10,12 @@
 
 **Test.** `PruneTest.DeletesNoInstantAfterTheClustersClockHasJumped`, `DeletesNoInstantAfterAllClocksHaveJumped`, `ContinuesWhileTheClustersClockWaitsForRealTime`, `AListOfUnusedTablesFromTheFutureDelaysNoDeletion`.
 
-**Cost.** An outage of the cluster does not count towards `--keep`.
+**The remainder: an outage did not count towards `--keep`.** Every value of the following week stayed longer by its length. Now each second that the cluster runs also counts one second of an earlier outage.
+So an outage of an hour delays only what is due within an hour of its end. `PruneTest.AnOutageCountsOnceTheClusterHasRunForAsLong` and `InstantsAgeAtMostTwiceAsFastAfterAllClocksHaveJumped` show both bounds.
 
-That deletes nothing early, but keeps erased values in the archive longer. Only a clock could tell an outage from a jump of all clocks. `PruneTest.ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod` shows it.
+**Cost.** After a jump of all clocks that nobody corrects, instants age twice as fast, as expiry does.
+
+**No full fix exists.** Take two clusters whose hosts all reboot. One was down for a week. The other was down for a minute, and its time source, which also serves the store, is now a week ahead.
+Their clocks, logs and objects are equal, so a prune treats them alike. The second may lose instants at most twice as fast as real time, so the first cannot catch up faster.
+An archiver that outlives an outage could prove it with its monotonic clock. That was not built, because few outages of all nodes spare the archivers on their hosts.
+`PruneTest.ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod` shows what remains.

@@ -22,6 +22,8 @@ so the rule needs no state and no read. It uses only shard 0.
 If the store's clock is right, as with S3, a jump deletes nothing. If all three clocks jump, one object of 5 s counts as 50 s on an idle shard, and as 42 minutes at 500 epochs a second.
 That is looser than the rule for expiry, which is twice real time. A `heartbeat_interval` above 1 s makes an idle cluster's instants stay longer than `--keep`.
 
+A period without epochs is an outage or a jump. It counts as far as the shard has run since, which is the most that the rule for expiry permits. Counting it at once up to half of `--keep` would let a jump delete that half.
+
 ## Tables with erased values
 
 Unused tables stay for a day, so that uploads and prunes need no lock. A shorter day would have to be below `--keep`, and above the longest upload.

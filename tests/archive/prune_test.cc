@@ -40,13 +40,21 @@ class PruneTest : public testing::Test {
     archive.write_base(base);
   }
 
-  // Adds an object of 50 epochs after the last one, which the store dates at `write_delay` after start_time.
-  void append_log(uint64_t resolved_clock, Duration write_delay) {
+  // Adds an object after the last one, which the store dates at `write_delay` after start_time.
+  void append_log(uint64_t resolved_clock, Duration write_delay, EpochIndex epoch_count = 50) {
     const EpochIndex index = archive.list_logs(0).back().last_index;
-    const LogName name{0, index + 1, index + 50, resolved_clock};
+    const LogName name{0, index + 1, index + epoch_count, resolved_clock};
     archive.write_log({.name = name});
     last_write_time(directory.get_path() / name.format_name(),
                     std::filesystem::file_time_type::clock::now() + write_delay);
+  }
+
+  // Writes a base that names only the first table.
+  void write_small_base(const BaseName& name) {
+    BaseObject base{name, "node", {.index = name.index}};
+    base.manifest.runs[kItemFamily] = {{make_table(1)}};
+    base.manifest.samples[kItemFamily].resize(1);
+    archive.write_base(base);
   }
 
   static TableInfo make_table(uint64_t id) {
@@ -76,10 +84,7 @@ TEST_F(PruneTest, KeepsTheParentsBaseUntilTheChildHasOneBeforeThePeriod) {
   archive.write_split({1, 0, get_clock(25h)});
   archive.write_log({.name = {1, 2, 9, get_clock(12h)}});
   archive.write_log({.name = {1, 10, 19, get_clock(0h)}});
-  BaseObject base{{1, 9, get_clock(12h)}, "node", {.index = 9}};
-  base.manifest.runs[kItemFamily] = {{make_table(1)}};
-  base.manifest.samples[kItemFamily].resize(1);
-  archive.write_base(base);
+  write_small_base({1, 9, get_clock(12h)});
   prune_after(0h, 15h);
   EXPECT_THAT(Catalog::from_archive(archive).list_restorable_intervals(),
               ElementsAre(ClockInterval{get_clock(30h) + 1, get_clock(0h)}));
@@ -117,11 +122,7 @@ TEST_F(PruneTest, KeepsAnUnusedTableThatAnUploadHasWrittenAgain) {
 
 TEST_F(PruneTest, RestartsTheDayOfATableThatABaseHasNamedMeanwhile) {
   prune_after(100h, 15h);
-  constexpr EpochIndex kIndex = kEpochCount * 3 / 2;
-  BaseObject base{{0, kIndex, get_clock(25h)}, "node", {.index = kIndex}};
-  base.manifest.runs[kItemFamily] = {{make_table(1)}};
-  base.manifest.samples[kItemFamily].resize(1);
-  archive.write_base(base);
+  write_small_base({0, kEpochCount * 3 / 2, get_clock(25h)});
   prune_after(123h, 15h);
   prune_after(146h, 15h);
   EXPECT_TRUE(exists(get_table_file(1)));
@@ -134,16 +135,27 @@ TEST_F(PruneTest, DeletesNoInstantBecauseOfAWrongDate) {
   EXPECT_THAT(archive.list_bases(0), SizeIs(3));
 }
 
-TEST_F(PruneTest, DeletesNoInstantAfterTheClustersClockHasJumped) {
-  append_log(get_clock(-720h), 0h);
-  prune_after(0h, 40h);
+TEST_F(PruneTest, DeletesNoInstantAfterTheClustersClockOrAllClocksHaveJumped) {
+  for (const Duration store_jump : {0h, 720h}) {
+    append_log(get_clock(-720h), store_jump);
+    prune_after(store_jump, 40h);
+    EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+  }
+}
+
+TEST_F(PruneTest, InstantsAgeAtMostTwiceAsFastAfterAllClocksHaveJumped) {
+  append_log(get_clock(-720h), 720h);
+  append_log(get_clock(-730h), 730h, kEpochCount);
+  // The second base was 20 hours old before the jump.
+  prune_after(730h, 41h);
   EXPECT_THAT(archive.list_bases(0), SizeIs(3));
 }
 
-TEST_F(PruneTest, DeletesNoInstantAfterAllClocksHaveJumped) {
-  append_log(get_clock(-720h), 720h);
-  prune_after(720h, 40h);
-  EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+TEST_F(PruneTest, AnOutageCountsOnceTheClusterHasRunForAsLong) {
+  append_log(get_clock(-10h), 10h);
+  append_log(get_clock(-20h), 20h, kEpochCount);
+  prune_after(20h, 39h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(2));
 }
 
 // The cluster was down for 100 hours, so all bases but the last are older than the keep period. A fix
@@ -156,10 +168,7 @@ TEST_F(PruneTest, ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod) {
 
 TEST_F(PruneTest, ContinuesWhileTheClustersClockWaitsForRealTime) {
   append_log(get_clock(-720h), 0h);
-  const LogName name{0, 4 * kEpochCount + 51, 5 * kEpochCount, get_clock(-720h) + 1};
-  archive.write_log({.name = name});
-  last_write_time(directory.get_path() / name.format_name(),
-                  std::filesystem::file_time_type::clock::now() + 10h);
+  append_log(get_clock(-720h) + 1, 10h, kEpochCount - 50);
   prune_after(10h, 25h);
   EXPECT_THAT(archive.list_bases(0), SizeIs(2));
 }

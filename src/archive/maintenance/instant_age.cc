@@ -47,11 +47,16 @@ uint64_t find_cutoff_clock(const std::vector<LogName>& logs, uint64_t newest_clo
   uint64_t clock = newest_clock;
   Duration time = limit_time(std::min(now, Duration(clock)), *log);
   Duration remaining_period = keep_period;
+  // The running time after the current step that no later outage has used.
+  Duration outage_allowance{0};
   for (; log != logs.begin() && remaining_period > Duration(0); --log) {
     const LogName& previous = *std::prev(log);
     const Duration previous_time = limit_time(time, previous);
     const auto epoch_count = static_cast<int64_t>(log->last_index - previous.last_index);
-    const Duration period = std::min(time - previous_time, epoch_count * kMaxEpochInterval);
+    const Duration running_time = std::min(time - previous_time, epoch_count * kMaxEpochInterval);
+    const Duration outage_time = std::min(time - previous_time - running_time, outage_allowance);
+    outage_allowance += running_time - outage_time;
+    const Duration period = running_time + outage_time;
     const uint64_t previous_clock = std::min(clock, previous.resolved_clock);
     if (period > remaining_period) {
       const double fraction =

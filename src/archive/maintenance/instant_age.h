@@ -19,8 +19,9 @@ std::optional<Duration> estimate_time(uint64_t clock, Duration modification_time
 std::optional<Duration> estimate_newest_time(const Catalog& catalog, uint64_t newest_clock, Duration now);
 
 // Returns the clock of the instant `keep_period` before `newest_clock`. `logs` are those of one shard. Time
-// counts only if the cluster's clock, the store's and `now` have all passed it, and only as far as the shard
-// has logged enough epochs for it. So neither a jump of the clocks nor an outage makes instants old.
+// counts only if the cluster's clock, the store's and `now` have all passed it. A period for which the shard
+// has too few epochs is an outage or a jump of all these clocks. It counts only as far as the shard has run
+// since, so instants age at most twice as fast as real time.
 uint64_t find_cutoff_clock(const std::vector<LogName>& logs, uint64_t newest_clock, Duration keep_period,
                            Duration now);
 
