@@ -8,19 +8,21 @@
 
 **Fix.** On S3, no command reports an instant whose log objects it has not listed.
 
-- The plain status lists the whole log, and keeps only the ranges of epochs in memory.
-- With `--max-age`, it lists what it did before, and prints only the instants from the newest bases on. Its JSON then has `omits_old_instants`.
+- The status calls only the instants from the newest bases on restorable. It prints the earlier periods and their gaps from the summary, as `unchecked`.
+- `--full` lists the whole log, and keeps only the ranges of epochs in memory.
 - If the newest instant needs an older base, all three commands list the skipped objects of that shard.
 
 A directory has no storage classes, so its status still uses the summary.
 
 | Option | Why not |
 |---|---|
+| The plain status lists everything (the first fix) | It took 122 more lists for each shard in a week, which brought bug 234 back. |
 | A prune lists everything at intervals | The answer stays wrong until then. |
 | Read the bucket's lifecycle rules, and list everything only if one moves objects | It needs a further permission, and misses a rule that was removed, and objects that were moved by hand. |
 | Probe the oldest and largest objects | A rule moves objects in no defined order, and may select them by tag. |
 
-**Tests.** `test_status_with_a_summary_omits_the_instants_of_an_offline_log` and the two `test_an_alert_*` in `tests/archive/test_s3_errors.py`, and `LogSummaryTest.ListsTheEpochRangesOfAWeekInPages`.
+**Tests.** In `tests/archive/test_s3_errors.py`: `test_status_calls_only_instants_restorable_whose_logs_it_has_listed`, `test_the_requests_of_a_status_do_not_grow_with_the_log`, `test_a_full_status_omits_the_instants_of_an_offline_log`
+and `test_an_alert_lists_the_skipped_log_if_it_needs_an_older_base`. Also `LogSummaryTest.ListsTheEpochRangesOfAWeekInPages`.
 
-**Cost.** The plain status on S3 again grows with the archive: 122 more lists for each shard in a week, on 64 threads. At 70 ms for each, that is 9 s for up to 64 shards and 34 s for 256, by calculation.
-No true answer can take fewer, because a request shows the storage class of at most 1,000 objects. The alert's cost is unchanged, except while the newest instant precedes a shard's last base, which is normally some seconds after each base.
+**Cost.** A script that needs the oldest restorable instant on S3 must pass `--full`. At 70 ms for a list, that takes 9 s for a week of 64 shards and 34 s for 256, by calculation.
+No true answer can take fewer, because a request shows the storage class of at most 1,000 objects.

@@ -26,6 +26,7 @@ struct MaintenanceFlags {
   ArchiveFlags archive;
   bool prints_json = false;
   std::optional<Duration> max_age;
+  bool lists_whole_log = false;
   bool is_deep = false;
   Duration keep_period{0};
 };
@@ -37,8 +38,8 @@ struct ArchiveStatus {
   std::vector<uint64_t> backup_clocks;
   // Of the newest restorable instant. None also if the clocks do not tell it.
   std::optional<Duration> age;
-  // `intervals` has only the instants after the bases of the newest one.
-  bool omits_old_instants = false;
+  // Earlier ones, which only the summary of a prune has shown to be restorable.
+  std::vector<ClockInterval> unchecked_intervals;
   // Unreadable bases, and tasks of the archivers that keep failing.
   std::vector<std::string> problems;
 };
@@ -47,16 +48,20 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 
 void print_status_json(const ArchiveStatus& status) {
   using Json = nlohmann::ordered_json;
+  const auto format_intervals = [](const std::vector<ClockInterval>& intervals) {
+    Json list = Json::array();
+    for (const ClockInterval& interval : intervals)
+      list.push_back(
+          {{"first", format_clock(interval.first_clock)}, {"last", format_clock(interval.last_clock)}});
+    return list;
+  };
   Json json = {{"cluster_id", status.cluster_id},
                {"shard_count", status.shard_count},
                {"age_seconds", status.age ? Json(to_seconds(*status.age)) : Json()},
-               {"restorable", Json::array()},
-               {"omits_old_instants", status.omits_old_instants},
+               {"restorable", format_intervals(status.intervals)},
+               {"unchecked", format_intervals(status.unchecked_intervals)},
                {"backups", Json::array()},
                {"problems", status.problems}};
-  for (const ClockInterval& interval : status.intervals)
-    json["restorable"].push_back(
-        {{"first", format_clock(interval.first_clock)}, {"last", format_clock(interval.last_clock)}});
   for (const uint64_t clock : status.backup_clocks) json["backups"].push_back(format_clock(clock));
   fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
@@ -65,39 +70,44 @@ void print_status_text(const ArchiveStatus& status) {
   fmt::print("cluster     {} ({} shards)\n", status.cluster_id, status.shard_count);
   for (const uint64_t clock : status.backup_clocks) fmt::print("backup      {}\n", format_clock(clock));
   uint64_t gap_start = 0;
-  for (const ClockInterval& interval : status.intervals) {
-    if (gap_start != 0)
-      fmt::print("gap         {} to {}\n", format_clock(gap_start), format_clock(interval.first_clock - 1));
-    fmt::print("restorable  {} to {}\n", format_clock(interval.first_clock),
-               format_clock(interval.last_clock));
-    gap_start = interval.last_clock + 1;
-  }
-  if (status.omits_old_instants) fmt::print("earlier instants are listed without --max-age\n");
+  const auto print_intervals = [&](std::string_view label, const std::vector<ClockInterval>& intervals) {
+    for (const ClockInterval& interval : intervals) {
+      if (gap_start != 0 && gap_start < interval.first_clock)
+        fmt::print("gap         {} to {}\n", format_clock(gap_start), format_clock(interval.first_clock - 1));
+      fmt::print("{:<12}{} to {}\n", label, format_clock(interval.first_clock),
+                 format_clock(interval.last_clock));
+      gap_start = interval.last_clock + 1;
+    }
+  };
+  print_intervals("unchecked", status.unchecked_intervals);
+  print_intervals("restorable", status.intervals);
+  if (!status.unchecked_intervals.empty())
+    fmt::print(
+        "unchecked instants are archived, but their objects may have gone offline; --full lists them\n");
   for (const std::string& problem : status.problems) fmt::print("problem     {}\n", problem);
   if (status.age) fmt::print("the newest restorable instant is {:.1f} s old\n", to_seconds(*status.age));
 }
 
-// Keeps the instants that need only objects which the newest one needs too, unless all logs were listed.
-void omit_unlisted_instants(const Catalog& catalog, ArchiveStatus& status) {
+// Only the instants after the bases of the newest one stay restorable, unless all logs were listed.
+void separate_unchecked_instants(const Catalog& catalog, ArchiveStatus& status) {
   if (status.intervals.empty() ||
       std::ranges::none_of(catalog.shards, &archive::ShardCatalog::has_skipped_logs))
     return;
   ClockInterval interval = status.intervals.back();
   for (const archive::RestoreSource& source : catalog.select_bases(interval.last_clock))
     interval.first_clock = std::max(interval.first_clock, source.base.clock + 1);
-  status.intervals = {interval};
-  status.omits_old_instants = true;
+  std::vector<ClockInterval>& unchecked = status.unchecked_intervals =
+      std::exchange(status.intervals, {interval});
+  unchecked.back().last_clock = interval.first_clock - 1;
+  if (unchecked.back().first_clock == interval.first_clock) unchecked.pop_back();
 }
 
 void run_status(const MaintenanceFlags& flags) {
   const Archive archive(flags.archive.resolve_location({.retry_timeout = kStatusRetryTimeout}));
   // The time that the lists take must not count as the archive's age.
   const Duration start_time = read_wall_clock();
-  // Only a list shows the storage class of an object. An alert runs often, and needs only the newest instant.
-  const archive::LogSummary summary = read_log_summary(archive);
-  const bool may_hide_offline_logs = !summary.empty() && archive.get_store().has_storage_classes();
-  Catalog catalog = may_hide_offline_logs && !flags.max_age ? Catalog::from_current_summary(archive)
-                                                            : Catalog::from_archive(archive, summary);
+  Catalog catalog = flags.lists_whole_log ? Catalog::from_current_summary(archive)
+                                          : Catalog::from_archive(archive, read_log_summary(archive));
   ArchiveStatus status{archive.get_cluster_id(), catalog.shards.size(), catalog.list_restorable_intervals(),
                        catalog.backup_clocks};
   for (uint64_t clock = 0; !status.intervals.empty() && status.intervals.back().last_clock != clock;) {
@@ -105,7 +115,9 @@ void run_status(const MaintenanceFlags& flags) {
     std::ranges::move(check_instant_objects(archive, catalog, clock), std::back_inserter(status.problems));
     status.intervals = catalog.list_restorable_intervals();
   }
-  if (may_hide_offline_logs && flags.max_age) omit_unlisted_instants(catalog, status);
+  // Only a list shows the storage class of an object.
+  if (!flags.lists_whole_log && archive.get_store().has_storage_classes())
+    separate_unchecked_instants(catalog, status);
   std::ranges::move(read_failure_reports(archive, start_time), std::back_inserter(status.problems));
   if (!status.intervals.empty()) {
     if (const auto time =
@@ -165,6 +177,8 @@ void add_archive_commands(CLI::App& app) {
   CLI::App& status = add_command(
       "status", "List the restorable instants; exit 1 if the newest backup is incomplete", run_status);
   status.add_flag("--json", flags->prints_json, "Print one line of JSON");
+  status.add_flag("--full", flags->lists_whole_log,
+                  "List every log object, which takes long in a large archive");
   add_duration_option(
       status, "--max-age", [=](Duration value) { flags->max_age = value; },
       "Also exit 1 if the newest instant is older than this, or if there is a problem");

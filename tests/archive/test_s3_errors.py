@@ -80,6 +80,15 @@ def test_a_prune_keeps_the_instants_whose_objects_are_offline(cluster, server, d
     assert keys <= set(server.objects)
 
 
+def add_log_copies(server, key, count):
+    """Add objects with the epochs of `key`, and lower resolved clocks."""
+    directory, name = key.rsplit("/", 1)
+    fields = name.split("-")
+    for _ in range(count):
+        fields[2] = str(int(fields[2]) - 1).zfill(len(fields[2]))
+        server.objects[f"{directory}/{'-'.join(fields)}"] = server.objects[key]
+
+
 @pytest.fixture
 def skipped_log_key(cluster, server, tmp_path):
     """The key of a log object that the summary covers, between the two bases of its shard."""
@@ -96,32 +105,44 @@ def skipped_log_key(cluster, server, tmp_path):
         cluster.run_command("backup", "--to", URL)
         stop_archiver(archiver)
     copied_key, _, offline_key = list_log_keys()[first_index:][:3]
-    # Copies with lower resolved clocks fill the first page of the list, which the status always reads.
-    directory, name = copied_key.rsplit("/", 1)
-    fields = name.split("-")
-    for _ in range(server.max_page_size):
-        fields[2] = str(int(fields[2]) - 1).zfill(len(fields[2]))
-        server.objects[f"{directory}/{'-'.join(fields)}"] = server.objects[copied_key]
+    # They fill the first page of the list, which the status always reads.
+    add_log_copies(server, copied_key, server.max_page_size)
     run_tideline("archive", "prune", URL, "--keep=1h")
     assert "payments/summary" in server.objects
     return offline_key
 
 
-def test_status_with_a_summary_omits_the_instants_of_an_offline_log(server, skipped_log_key):
-    online_intervals = read_status(URL)["restorable"]
+def test_a_full_status_omits_the_instants_of_an_offline_log(server, skipped_log_key):
+    online_intervals = read_status(URL, "--full")["restorable"]
     server.offline_keys = {skipped_log_key}
-    intervals = read_status(URL)["restorable"]
+    intervals = read_status(URL, "--full")["restorable"]
     del server.objects["payments/summary"]
     assert online_intervals != intervals == read_status(URL)["restorable"]
 
 
-def test_an_alert_reports_only_instants_whose_logs_it_has_listed(server, skipped_log_key):
+@pytest.mark.parametrize("options", [(), ("--max-age=1h",)])
+def test_status_calls_only_instants_restorable_whose_logs_it_has_listed(server, skipped_log_key, options):
+    (online_interval,) = read_status(URL, "--full")["restorable"]
     server.offline_keys = {skipped_log_key}
-    newest_interval = read_status(URL)["restorable"][-1]
-    status = read_status(URL, "--max-age=1h")
-    (interval,) = status["restorable"]
-    assert status["omits_old_instants"]
+    newest_interval = read_status(URL, "--full")["restorable"][-1]
+    status = read_status(URL, *options)
+    (unchecked_interval,), (interval,) = status["unchecked"], status["restorable"]
+    assert online_interval["first"] == unchecked_interval["first"]
+    assert unchecked_interval["last"] < interval["first"]
     assert newest_interval["first"] <= interval["first"] <= interval["last"] == newest_interval["last"]
+    assert "gap" not in run_tideline("archive", "status", URL, *options)
+
+
+def test_the_requests_of_a_status_do_not_grow_with_the_log(server, skipped_log_key):
+    def count_requests():
+        requests = []
+        server.find_error = requests.append
+        run_tideline("archive", "status", URL)
+        return len(requests)
+
+    request_count = count_requests()
+    add_log_copies(server, skipped_log_key, 5 * server.max_page_size)
+    assert count_requests() == request_count
 
 
 def test_an_alert_lists_the_skipped_log_if_it_needs_an_older_base(server, skipped_log_key):
