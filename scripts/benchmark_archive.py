@@ -234,17 +234,22 @@ class Benchmark:
                 stack.callback(meters[-1].thread.join)
                 stack.callback(feed.kill)
             time.sleep(start_time - time.monotonic())
-            lags, ages, descriptor_counts = [], [], []
+            site_lags: dict[str, list[float]] = {site: [] for site in SITES}
+            ages, descriptor_counts = [], []
             first_cpu_seconds = read_cpu_seconds(os.getpid())
             while time.monotonic() < start_time + self.arguments.duration - 2:
-                lags.append(time.time() - min(meter.last_stamp_time for meter in meters))
+                for index, site in enumerate(SITES):
+                    stamp_time = min(meter.last_stamp_time for meter in meters[index :: len(SITES)])
+                    site_lags[site].append(time.time() - stamp_time)
                 ages.append(self.read_restorable_age())
                 process_ids = [int(path.read_text()) for path in cluster.rglob("archiver-*.pid")]
                 descriptor_counts += [len(os.listdir(f"/proc/{process_id}/fd")) for process_id in process_ids]
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
             if any(feed.poll() is not None for feed in feeds):
                 raise SystemExit("a consumer has exited")
-            print("  lags in s:", " ".join(f"{lag:.1f}" for lag in lags[::4]))
+            for site, lags in site_lags.items():
+                print(f"  lags at {site}, in s:", " ".join(f"{lag:.1f}" for lag in lags[::4]))
+            lags = [max(sample) for sample in zip(*site_lags.values())]
             print(
                 f"  CPU seconds: archivers {sum(map(read_cpu_seconds, process_ids)):.0f}, "
                 f"consumers {sum(read_cpu_seconds(feed.pid) for feed in feeds):.0f}, "

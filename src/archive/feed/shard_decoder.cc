@@ -11,22 +11,21 @@ constexpr size_t kInitialChangeBytes = 192;
 
 }  // namespace
 
-// Moves the parts that have an open WritesRecord. A shard logs all WritesRecords of a transaction in one
+// Marks the parts that have an open WritesRecord. A shard logs all WritesRecords of a transaction in one
 // epoch, but may resolve them in different ones.
-class ShardDecoder::OpenPartCollector final : public OpenRecordVisitor {
+class ShardDecoder::OpenPartMarker final : public OpenRecordVisitor {
  public:
-  OpenPartCollector(PartTable& parts, PartTable& open_parts) : parts_(parts), open_parts_(open_parts) {}
+  explicit OpenPartMarker(PartTable& parts) : parts_(parts) {}
 
   void visit_record(RecordId /*id*/, const PrepareRecord& /*record*/) override {}
   void visit_record(RecordId /*id*/, const CommitRecord& /*record*/) override {}
   void visit_record(RecordId /*id*/, const WritesRecord& record) override {
-    if (auto entry = parts_.extract(make_stamp_key(record.verdict.stamp)))
-      open_parts_.insert(std::move(entry));
+    if (const auto entry = parts_.find(make_stamp_key(record.verdict.stamp)); entry != parts_.end())
+      entry->second.has_open_record = true;
   }
 
  private:
   PartTable& parts_;
-  PartTable& open_parts_;
 };
 
 ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs, size_t max_bytes) {
@@ -42,10 +41,8 @@ ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs, size_t ma
     cursor_.apply_epoch(*epoch, write_row, this);
   }
 
-  PartTable open_parts;
-  open_parts.reserve(parts_.size());
-  OpenPartCollector collector(parts_, open_parts);
-  if (!parts_.empty() && !cursor_.get_state().visit_open_records(collector))
+  OpenPartMarker marker(parts_);
+  if (!parts_.empty() && !cursor_.get_state().visit_open_records(marker))
     throw_error("an open record of epoch {} is malformed", get_last_epoch().index);
   resolved_clock_ = std::max(resolved_clock_, cursor_.compute_resolved_clock());
   ShardUpdate update{.resolved_clock = resolved_clock_,
@@ -54,10 +51,14 @@ ShardUpdate ShardDecoder::decode_epochs(std::span<const Epoch> epochs, size_t ma
   for (const SplitRecord& split : cursor_.get_ownership().splits)
     update.split_clocks.emplace_back(split.child, split.clock);
   update.parts.reserve(parts_.size());
-  for (auto& [stamp, part] : parts_)
+  for (auto entry = parts_.begin(); entry != parts_.end();) {
+    const auto current_entry = entry++;
+    OpenPart& part = current_entry->second;
+    if (std::exchange(part.has_open_record, false)) continue;
     update.parts.push_back(
         {{part.stamp, part.partition_mask, part.request_id, part.changes}, std::move(part.participants)});
-  parts_ = std::move(open_parts);
+    parts_.erase(current_entry);
+  }
   return update;
 }
 

@@ -28,9 +28,10 @@ class ShardDecoder final : private TransactionObserver {
     std::string request_id;
     std::string changes;
     ShardList participants;
+    bool has_open_record = false;
   };
   using PartTable = absl::flat_hash_map<StampKey, OpenPart>;
-  class OpenPartCollector;
+  class OpenPartMarker;
 
   void begin_rows(const Verdict& verdict) override { current_part_ = find_part(verdict); }
   void observe_commit(const CommitRecord& record) override;
