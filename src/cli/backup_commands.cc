@@ -118,6 +118,17 @@ void try_open_archive(const archive::Archive& archive, archive::Spool& spool) {
   }
 }
 
+void reload_node_addresses(const std::filesystem::path& path, archive::ReplicaClient& client) {
+  try {
+    const ClusterConfig file = read_cluster_config(path);
+    if (file.cluster_id != client.get_cluster_id())
+      throw std::runtime_error("cluster_id is " + file.cluster_id);
+    client.set_addresses(file);
+  } catch (const std::runtime_error& error) {
+    log_event("the previous addresses of the nodes stay", {{"cause", error.what()}});
+  }
+}
+
 void run_archiver_process(const BackupFlags& flags) {
   if (std::min(flags.archiver.log_interval, flags.archiver.base_interval) < kMinInterval)
     throw std::runtime_error("--log-interval and --base-interval must be at least " +
@@ -173,8 +184,11 @@ void run_archiver_process(const BackupFlags& flags) {
   };
   update_feed();
   archive::Archiver archiver(std::move(options), client, archive, spool, store_stop_source);
-  while (poll_stop_signal(signals, archive::ReplicaClient::kTopologyPollInterval,
-                          [&] { reload_access_rules(*target.config, apply_rules); }) == 0)
+  const auto reload_file = [&] {
+    reload_node_addresses(target.config->file, client);
+    reload_access_rules(*target.config, apply_rules);
+  };
+  while (poll_stop_signal(signals, archive::ReplicaClient::kTopologyPollInterval, reload_file) == 0)
     update_feed();
   try {
     archiver.drain_logs();

@@ -12,6 +12,7 @@ from archive_support import (
     check_restored_rows,
     connect_client,
     count_spooled_shards,
+    find_free_ports,
     is_restorable,
     read_snapshot,
     read_status,
@@ -166,6 +167,40 @@ def test_works_in_a_cluster_that_requires_a_site_prefix(cluster, url):
         token = take_snapshot(cluster, range(10))[0]
         stop_archiver(archiver)
     assert is_restorable(url, token)
+
+
+def test_a_reload_replaces_the_addresses_of_the_nodes(cluster, url, tmp_path):
+    text, config = (cluster.directory / "cluster.toml").read_text(), cluster.directory / "archiver.toml"
+    outdated_text = text
+    for endpoint, port in zip(cluster.endpoints, find_free_ports(len(cluster.endpoints))):
+        outdated_text = outdated_text.replace(endpoint, f"127.0.0.1:{port}")
+    config.write_text(outdated_text)
+    command = [PROGRAM, "archiver", "--config", config, "--to", url, "--spool", tmp_path, "--no-feed"]
+    with run_process(*command, "--log-interval=300ms", stderr=subprocess.PIPE, text=True) as archiver:
+        assert any("event=archiving" in line for line in archiver.stderr)
+        config.write_text(text)
+        archiver.send_signal(signal.SIGHUP)
+        wait_until(lambda: read_status(url)["restorable"])
+
+
+def test_a_returning_archiver_uploads_no_pruned_epoch(cluster, url, tmp_path):
+    def list_logs(directory):
+        return {path.relative_to(directory) for path in directory.glob("log/*/*/*")}
+
+    with run_archiver(cluster, url) as archiver:
+        wait_until(lambda: read_status(url)["restorable"])
+        url.rename(tmp_path / "volume")
+        token = take_snapshot(cluster, range(10))[0]
+        wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
+    (tmp_path / "volume").rename(url)
+    for number in range(10, 13):
+        take_snapshot(cluster, [number])
+        cluster.run_command("backup", "--to", url)
+    run_tideline("archive", "prune", url, "--keep=1ms")
+    spooled_logs = list_logs(archiver.spool / "tideline-spool")
+    with run_archiver(cluster, url, "--keep=1000h") as archiver:
+        stop_archiver(archiver)
+    assert not spooled_logs & list_logs(url)
 
 
 def test_a_reload_replaces_the_certificates_of_an_archiver(url, tmp_path):

@@ -148,6 +148,8 @@ void ShardArchiver::move_to_archive(const Spool::Entry& entry) {
         name.resolved_clock, read_monotonic_clock() - std::min(entry.creation_time, catch_up_time_.load()));
   }
   if (!has_epochs(name.first_index, name.last_index)) {
+    if (!extends_log && name.last_index <= archive_.read_pruned_indexes()[shard_])
+      return spool_.remove_oldest_log(shard_);
     std::optional<std::string> payload = spool_.get_objects().find_payload(name.format_name());
     if (!payload) {
       // The next upload finds the gap.

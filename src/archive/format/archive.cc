@@ -186,6 +186,14 @@ void Archive::write_log(const LogObject& log) {
   write_payload(log.name.format_name(), std::move(payload));
 }
 
+std::vector<EpochIndex> Archive::read_pruned_indexes() const {
+  std::vector<EpochIndex> indexes;
+  const std::optional<std::string> payload = find_payload(kPrunedName);
+  if (payload && !decode(*payload, indexes)) indexes.clear();
+  indexes.resize(kMaxShardCount);
+  return indexes;
+}
+
 std::vector<BaseName> Archive::list_bases(ShardId shard) const {
   return parse_names<BaseName>(get_store().list_objects(format_shard_prefix(kBasePrefix, shard)));
 }

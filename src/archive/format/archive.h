@@ -57,6 +57,9 @@ class Archive {
   LogObject read_log(const LogName& name) const;
   void write_log(const LogObject& log);
 
+  // Indexed by ShardId. Returns zeros if the object kPrunedName is missing or damaged.
+  std::vector<EpochIndex> read_pruned_indexes() const;
+
   // Ordered by index.
   std::vector<BaseName> list_bases(ShardId shard) const;
   BaseObject read_base(const BaseName& name) const;

@@ -14,6 +14,8 @@ namespace tideline::archive {
 constexpr char kClusterName[] = "cluster";
 // See log_summary.h.
 constexpr char kSummaryName[] = "summary";
+// The last epoch that a prune has deleted, for each shard.
+constexpr char kPrunedName[] = "pruned";
 constexpr char kLogPrefix[] = "log/";
 constexpr char kBasePrefix[] = "base/";
 constexpr char kSplitPrefix[] = "split/";

@@ -134,9 +134,18 @@ ReplicaClient::Credentials ReplicaClient::get_credentials() const { return get_v
 void ReplicaClient::set_credentials(Credentials credentials) {
   const std::lock_guard lock(update_mutex_);
   credentials_ = std::move(credentials);
-  const ClusterConfig config = view_ != nullptr ? view_->config : file_config_;
-  topology_client_ = std::make_unique<TopologyClient>(config, credentials_.channel_credentials);
-  replace_view(config, /*reuses_connections=*/false);
+  reconnect_nodes(/*reuses_connections=*/false);
+}
+
+void ReplicaClient::set_addresses(const ClusterConfig& file) {
+  const std::lock_guard lock(update_mutex_);
+  for (const NodeConfig& node : file.nodes) reloaded_endpoints_[node.name] = node.client;
+  reconnect_nodes(/*reuses_connections=*/true);
+}
+
+void ReplicaClient::reconnect_nodes(bool reuses_connections) {
+  replace_view(view_ != nullptr ? view_->config : file_config_, reuses_connections);
+  topology_client_ = std::make_unique<TopologyClient>(view_->config, credentials_.channel_credentials);
 }
 
 void ReplicaClient::refresh_topology() {
@@ -157,6 +166,10 @@ void ReplicaClient::replace_view(ClusterConfig config, bool reuses_connections) 
   if (reuses_connections) {
     for (const auto& connection : view_->connections)
       connections[{connection->node_name, connection->address}] = connection;
+  }
+  for (NodeConfig& node : config.nodes) {
+    if (const auto entry = reloaded_endpoints_.find(node.name); entry != reloaded_endpoints_.end())
+      node.client = entry->second;
   }
   auto view = std::make_shared<View>();
   for (const NodeConfig& node : config.nodes) {

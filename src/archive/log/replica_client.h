@@ -59,6 +59,8 @@ class ReplicaClient {
   // Later calls use new connections with `credentials`.
   void set_credentials(Credentials credentials);
   Credentials get_credentials() const;
+  // Later calls use the client addresses that `file` has for its nodes.
+  void set_addresses(const ClusterConfig& file);
   // Makes the current and all later calls of the service Replica fail.
   void cancel_calls() { stop_source_.request_stop(); }
 
@@ -92,17 +94,20 @@ class ReplicaClient {
 
   std::shared_ptr<const View> get_view() const;
   std::shared_ptr<Connection> get_connection(NodeId node) const;
-  // Needs update_mutex_.
+  // These two need update_mutex_.
+  void reconnect_nodes(bool reuses_connections);
   void replace_view(ClusterConfig config, bool reuses_connections);
 
   const ClusterConfig file_config_;
   const std::string identity_;
   std::stop_source stop_source_;
-  // Guards the next three members.
+  // Guards the next four members.
   std::mutex update_mutex_;
   Credentials credentials_;
   std::unique_ptr<TopologyClient> topology_client_;
   std::optional<uint64_t> topology_version_;
+  // By node name. They replace those of file_config_.
+  std::map<std::string, Endpoint> reloaded_endpoints_;
   mutable std::mutex view_mutex_;
   std::shared_ptr<const View> view_;
 };

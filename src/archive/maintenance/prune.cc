@@ -1,5 +1,6 @@
 #include "archive/maintenance/prune.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -21,6 +22,8 @@ struct OldObjects {
   std::vector<std::string> backups;
   std::vector<std::string> bases;
   std::vector<std::string> logs;
+  // The last epoch of `logs` for each of their shards.
+  std::map<ShardId, EpochIndex> last_indexes;
   // Set if one of `bases` precedes a purge that the kept bases have had. It is the time at which the last of
   // those was written. Earlier tables may have erased values.
   std::optional<Duration> purge_time;
@@ -92,6 +95,10 @@ class Pruner {
   bool remove_old_instants() {
     const OldObjects objects = find_old_objects();
     remove_objects(objects.backups);
+    const bool is_recorded = try_record_pruned_indexes(objects.last_indexes);
+    const absl::Cleanup repeat_record = [&] {
+      if (!is_recorded) try_record_pruned_indexes(objects.last_indexes);
+    };
     if (!objects.purge_time) {
       // In this order, no remaining object depends on a deleted one.
       remove_objects(objects.bases);
@@ -159,8 +166,9 @@ class Pruner {
       for (const BaseName& base : std::span(bases.begin(), first_kept_base))
         objects.bases.push_back(base.format_name());
       for (const LogName& log : catalog.shards[shard].logs) {
-        if (log.last_index <= oldest_index && log.resolved_clock < cutoff_clock)
-          objects.logs.push_back(log.format_name());
+        if (log.last_index > oldest_index || log.resolved_clock >= cutoff_clock) continue;
+        objects.logs.push_back(log.format_name());
+        objects.last_indexes[shard] = log.last_index;
       }
       if (first_kept_base == bases.end()) continue;
       const PurgeScope kept_scope = get_purged_scope(*first_kept_base);
@@ -177,6 +185,21 @@ class Pruner {
       if (clock <= max_base_clock) objects.backups.push_back(format_clock_name(kBackupPrefix, clock));
     }
     return objects;
+  }
+
+  // An archiver that returns must not upload these epochs again, because they may have erased values.
+  bool try_record_pruned_indexes(const std::map<ShardId, EpochIndex>& last_indexes) {
+    if (last_indexes.empty()) return true;
+    try {
+      std::vector<EpochIndex> indexes = archive_.read_pruned_indexes();
+      for (const auto& [shard, index] : last_indexes) indexes[shard] = std::max(indexes[shard], index);
+      archive_.write_payload(kPrunedName, encode(indexes));
+      return true;
+    } catch (const std::runtime_error& error) {
+      // A full archive takes no object before others are deleted.
+      spdlog::warn("cannot write the object {:?}: {}", kPrunedName, error.what());
+      return false;
+    }
   }
 
   void try_write_summary(const Catalog& catalog) {

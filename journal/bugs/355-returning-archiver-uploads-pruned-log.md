@@ -1,0 +1,14 @@
+# Bug 355: an archiver that returns after `--keep` uploads erased values
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** An erased and pruned value was in the archive again until the next prune, and `feed --from oldest` could fail at the gap after it.
+
+**Cause.** An archiver uploaded every spooled object that the archive lacked.
+
+**Fix.** A prune records the last epoch that it deletes in the optional object `pruned`, and archivers drop what precedes that.
+The oldest base would not do as the limit: the first epochs of a split's child precede its bases, and a restore needs them.
+
+**Test.** `test_a_returning_archiver_uploads_no_pruned_epoch` in `tests/archive/test_archiver_faults.py`.
+
+**Cost.** One read for each upload that fills a gap. Archivers and prunes of 0.3.0 ignore the object.
