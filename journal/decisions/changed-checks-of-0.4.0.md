@@ -1,6 +1,6 @@
 # Checks that were changed for 0.4.0
 
-A wrong check may only be replaced by one as strict. These are the verdicts of a second reader, a model that wrote none of the changes. It then wrote the two corrections, which have had no second reader.
+A wrong check may only be replaced by one as strict. These are the verdicts of a second reader, a model that wrote none of the changes. It then wrote two corrections, which [another reader](#a-further-reader) has checked.
 
 | Change | Verdict |
 |---|---|
@@ -59,4 +59,48 @@ A second reader (a model) accepted that, and noted that fairness during a change
 ## `LocalClusterTest.RecoversFromEachDiskFault`
 
 It kills one node four times, and waits 120 s for its shard to return. Since the fix of bug 226 fast restarts count too, so the documented probation after the fourth failure is 120 s, and the test timed
-out in one of three runs. It now sets `leader_probation` to 1 s, as the system fixture does. This change has had no second reader.
+out in one of three runs. It now sets `leader_probation` to 1 s, as the system fixture does.
+
+## A further reader
+
+This reader, also a model, had written none of the following changes. A verdict comes from reading unless it names a run.
+
+### Restored
+
+| Check | Verdict |
+|---|---|
+| `WaitForCoreLengthensPauseOnlyOfSmallBatches`, from 400 to 600 us (`333b805d`) | **The old check was right,** although it had never passed. It found [bug 380](../bugs/380-client-takes-its-own-delay-for-a-tick.md), which is now fixed. |
+| The generators' bound on pending requests, from 200,000 to 250,000 (`b14242ab`) | **The old bound was not wrong.** An arrival beyond it counts as unconfirmed, so it is a limit of the fault runs, and it rose after one had failed. The same commit fixed the library, and that suffices. With 200,000, one `overload` run of `transfers` on six starved cores reached the bound (32,587 dropped). Refusals still ended within 3.5 s (p99), 73 of 6 million arrivals were unknown, and the audit passed. The figures of 0.4.0 were measured with 250,000. |
+| `test_resend_with_equal_operands_is_a_duplicate` | **The old check was wrong for Python only,** which cannot see the order of `5 == x`. The new one is stricter about the outcome. But ids from before cluster version 6 still need the order on the wire, so `test_operands_of_a_comparison_keep_their_order` demands it of the other four libraries again. It passes in each. |
+
+### Kept
+
+| Check | Verdict |
+|---|---|
+| The two corrections of retention (`8b8a69c7`) | **Stricter,** both. True time excuses an expiry only while a simulated wall clock differs from it, and the 80 delays include both earlier sets. |
+| `RecoversFromEachDiskFault` | **The old check was wrong:** its timeout equalled the documented probation. The assertions and the timeout are the same. |
+| The timeout of `bench operations`, from 10 and 30 s to 120 s | **The old one was wrong.** A closed loop queues 33 payouts at one worker, so it timed the machine. Failures and latencies are still reported. |
+| Refused requests end after 3 to 12 s of growth, not at their timeout | **A change of the product,** for [bug 250](../bugs/250-refused-requests-wait-for-seconds.md). The conformance test still demands the exact pace, and a new one the end. `ResendPacerTest` checks that a constant or shrinking backlog waits. Users did lose something: a program that prefers to wait must raise `resend_budget`, as the changelog says. |
+| `operator_simulation_test.cc` | **Stricter.** The first test keeps its steps, timeouts and assertions, and residency is now checked in every version. Its workload has other seeds. The operator no longer splits while a shard lacks a leader, as the real command refuses that, but a leader can still fail right after the check. |
+| `StartClockTest`, the two conformance tests of the feed's start, `test_feed_starts_at_the_call…` | **As strict.** Their function is gone. The replacements bound the start from both sides, with clocks an hour off. |
+| `test_node_with_a_wrong_clock_sends_no_node_time` | **As strict.** It checked a mechanism. `test_feed_start.py` checks the delivered transactions under the same fault. |
+| `test_close.py` | **Stricter:** a write that TCP really blocks, instead of a stub, and no thread or task may remain. |
+| The two repeats in `test_grants.py` | **Stricter.** The first now revokes the grant that bug 266 made sufficient, and also checks the look-up. |
+| `OutageWithCorrectClocksDelaysNoExpiryAfterTheCatchUp`, and 32 samples instead of 16 | **Reversed on purpose** by bug 281, since no node can tell an outage from a corrected clock. The delay is bounded from both sides, and later history and a failover get none. |
+| The removal of `append_exceeds_budget.py` | **As strict about memory,** and its replacement demands a commit. But the script's own transaction is now rejected: the fix lowered a limit, with an upgrade step. |
+| The fixtures start with 256 MiB instead of 64 | **As strict.** That is the upgrade step. Their data and assertions are the same. |
+| Issue 61 is listed as a limit | **No check changed,** and nothing was fixed. Its script still runs, and is expected to fail. |
+
+### Earlier changes without a reader
+
+[The earlier reviews](loosened-checks.md) cover the others.
+
+| Check | Verdict |
+|---|---|
+| `b745d819`: a disk fault lasts while a child has its mark of a loss; the stamps' limit counts sites with an active node | **Both old checks were wrong.** The fault model ends a fault only when `status` is healthy, and only active sites vote on the time. The second keeps the lowest count of the run, which is right, because stamps never go back. |
+| `88645d43`: the simulated store keeps a late, expired row for earlier snapshots | **No check was loosened.** The model was wrong, and a new test shows the same behaviour in the real store. |
+| Five planted bugs became scripted | **As strict** for those bugs: a test must still fail with each. It does show that random seeds rarely reach their schedules. |
+| `hello_with_many_certificates_stalls_node` | **Stricter.** The old datagram no longer reached the proof. The script allows no unconfirmed write, and demands the refusal. |
+| Expected failures of scripts are not strict, and a run without a verdict is skipped | **Left, and still a gap.** Those scripts depend on timing, so a strict one would fail at random. CI does notice when one of the other expected failures passes. |
+| The skip in `retention_service_test.cc` | **Right.** It applies only once the minute that it tests is over. |
+| 42,500 seeds instead of 100,000; the history checker's limits | A missed target and a documented limit. No check changed. |

@@ -26,8 +26,9 @@ class PollSchedule {
     // A thread with little work can afford shorter pauses.
     const Clock::duration pause = std::clamp(2 * (now - wake_time), batch_interval_ / 2, batch_interval_);
     const Clock::duration contended_pause = std::min({kDelayFactor * wake_delay_, batch_time, max_pause_});
-    poll_time_ = std::max(now + std::max(pause, contended_pause),
-                          answer_time_ + std::min(answer_period_ * 2 / 3, max_pause_));
+    // answer_period_ includes the wait for a core, which would otherwise lengthen each next pause.
+    const Clock::duration tick_pause = std::min(answer_period_ * 2 / 3 - wake_delay_, max_pause_);
+    poll_time_ = std::max(now + std::max(pause, contended_pause), answer_time_ + tick_pause);
     return poll_time_;
   }
 

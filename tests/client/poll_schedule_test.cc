@@ -63,9 +63,8 @@ TEST(PollScheduleTest, WaitForCoreLengthensPauseOnlyOfSmallBatches) {
   const PollStatistics statistics = simulate_polls({.tick_period = 100us, .wake_delay = 300us});
   EXPECT_GE(statistics.max_pause, 1500us);
   EXPECT_LE(statistics.max_pause, 1600us);
-  // The wait counts as a part of the tick, so the pause still reaches twice its length.
-  EXPECT_LE(simulate_polls({.tick_period = 100us, .request_interval = 2us, .wake_delay = 300us}).max_pause,
-            600us);
+  EXPECT_LT(simulate_polls({.tick_period = 100us, .request_interval = 2us, .wake_delay = 300us}).max_pause,
+            400us);
 }
 
 TEST(PollScheduleTest, BatchIntervalBoundsPause) {

@@ -12,8 +12,7 @@ namespace {
 
 using client::Outcome;
 
-// The library's default. With less, a full resend_budget and a full stream would leave no room for arrivals.
-constexpr size_t kMaxPendingRequests = 250'000;
+constexpr size_t kMaxPendingRequests = 200'000;
 // Without a bound, the resolutions would overload the cluster themselves.
 constexpr size_t kMaxPendingResolutions = 4'000;
 constexpr auto kConnectionTimeout = std::chrono::seconds(20);
