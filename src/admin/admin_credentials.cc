@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include "admin/cluster_certificates.h"
 #include "base/throw_on_error.h"
 #include "client/tls_credentials.h"
 #include "net/certificates.h"
@@ -11,7 +12,7 @@ namespace tideline {
 namespace {
 
 TlsFiles get_admin_files(const std::filesystem::path& tls_directory, const std::string& identity) {
-  return get_tls_files(tls_directory, {CertificateRole::kAdmin, identity.empty() ? "admin" : identity});
+  return get_tls_files(tls_directory, make_admin_identity(identity));
 }
 
 client::TlsOptions make_tls_options(const TlsFiles& files, const AccessRules& access) {

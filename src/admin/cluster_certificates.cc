@@ -9,8 +9,12 @@ CertificateIdentity make_client_identity() { return {CertificateRole::kClient, "
 
 }  // namespace
 
+CertificateIdentity make_admin_identity(const std::string& name) {
+  return {CertificateRole::kAdmin, name.empty() ? "admin" : name};
+}
+
 std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& config) {
-  std::vector<CertificateRequest> requests = {{make_client_identity()}, {{CertificateRole::kAdmin, "admin"}}};
+  std::vector<CertificateRequest> requests = {{make_client_identity()}, {make_admin_identity()}};
   for (const NodeConfig& node : config.nodes) {
     requests.push_back({{CertificateRole::kNode, node.name}, {node.client.advertised.host}});
   }
@@ -28,7 +32,7 @@ std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem:
   TlsFiles files =
       get_tls_files(tls_directory, name.empty() ? make_client_identity()
                                                 : CertificateIdentity{CertificateRole::kClient, name});
-  if (const TlsFiles admin_files = get_tls_files(tls_directory, {CertificateRole::kAdmin, name});
+  if (const TlsFiles admin_files = get_tls_files(tls_directory, make_admin_identity(name));
       !std::filesystem::exists(files.certificate) && std::filesystem::exists(admin_files.certificate))
     files = admin_files;
   return client::TlsOptions{files.ca_certificate, files.certificate, files.private_key, "",

@@ -10,6 +10,9 @@
 
 namespace tideline {
 
+// An empty `name` means "admin".
+CertificateIdentity make_admin_identity(const std::string& name = "");
+
 // Returns the requests for the certificates that create_cluster_certificates lists.
 std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& config);
 
@@ -18,7 +21,8 @@ std::vector<CertificateRequest> make_certificate_requests(const ClusterConfig& c
 void create_cluster_certificates(const ClusterConfig& config, const std::filesystem::path& directory);
 
 // Returns the files of the client certificate `name` (empty: "client") in `tls_directory`, or none if that
-// path is empty. An admin is a client too, so `name` may also be that of an admin certificate.
+// path is empty. An admin is a client too, so if those are absent, it returns the admin certificate of
+// `name`.
 std::optional<client::TlsOptions> find_client_tls_options(const std::filesystem::path& tls_directory,
                                                           const AccessRules& access,
                                                           const std::string& name = "");

@@ -242,8 +242,9 @@ std::vector<std::string> ClusterStatus::list_problems() const {
     if (node.status->certificate_remaining_seconds() < 0)
       problems.push_back(fmt::format("node {} has an expired certificate or authority", node.name));
     if (const uint64_t count = node.status->unreleased_shard_count(); count > 0) {
-      problems.push_back(
-          fmt::format("node {} has yet to learn from {} shards that they do not need it", node.name, count));
+      problems.push_back(fmt::format(
+          "node {} waits for the leaders of {} shards without a copy on it to confirm that it holds no vote",
+          node.name, count));
     }
     if (node.status->is_disk_space_low() && !node.status->replicas().empty())
       problems.push_back(

@@ -76,8 +76,10 @@ TEST_F(CommandsTest, IdentitySelectsTheCertificate) {
       run_program({"certificates", "--tls-dir", tls_directory, "--admin", "oncall", "--client", "shop"}),
       is_success());
   const std::string endpoint = get_status()["nodes"][0]["address"];
-  for (const char* name : {"admin-admin.crt", "client-client.crt"})
-    ASSERT_TRUE(std::filesystem::remove(tls_directory / name));
+  ASSERT_TRUE(std::filesystem::remove(tls_directory / "client-client.crt"));
+  EXPECT_THAT(run_on_cluster({"put", "a", "b", "c", "--timeout", "120"}), is_success());
+  ASSERT_TRUE(std::filesystem::remove(tls_directory / "admin-admin.crt"));
+  EXPECT_THAT(run_on_cluster({"get", "a", "b"}), is_failure("client-client."));
   EXPECT_THAT(run_on_cluster({"status"}), is_failure("admin-admin.crt"));
   EXPECT_THAT(run_on_cluster({"status", "--wait", "120s", "--identity", "oncall"}), is_success());
   EXPECT_THAT(run_on_cluster({"status", "--identity", "shop"}), is_failure("admin-shop.crt"));
