@@ -1,8 +1,8 @@
 // Package tideline is the Go client of Tideline, a geo-replicated transactional key-value store.
 //
-// A call returns a Result, or one of five errors. A *RejectedError, *AbortedError or *InvalidError means that the
-// request had no effect. After an *UnknownError or an *IDConflictError, its request id may have committed. IsFailure
-// tells the two groups apart.
+// A call returns a Result, or one of six errors. A *RejectedError, *AbortedError or *InvalidError means that the
+// request had no effect. After an *UnknownError, *IDConflictError or *ExpiredError, its request id may have committed.
+// IsFailure tells the two groups apart.
 package tideline
 
 import (

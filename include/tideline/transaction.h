@@ -107,8 +107,8 @@ class Transaction {
 
   size_t get_operation_count() const { return operation_count_; }
   bool has_writes() const { return has_writes_; }
-  // The partition of the first operation. It stores the request id, as does RequestOptions::id_partition.
-  // Further operations leave the view valid.
+  // The partition of the first operation. It stores a global request id, as does
+  // RequestOptions::id_partition. Further operations leave the view valid.
   std::string_view get_id_partition() const;
   // The `operations` field of the protobuf message tideline.v1.Transaction. The next change invalidates the
   // view.
