@@ -30,7 +30,6 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A schema and cluster versions for the peer protocol](decisions/cluster-versions.md)
 - [Column pages](decisions/column-pages.md)
 - [The cost of the commit path](decisions/commit-path.md)
-- [The rules of the commit protocol in 0.3.0](decisions/commit-rules.md)
 - [The controller: repair, drains and balancing](decisions/controller.md)
 - [What the fixes cost](decisions/cost-of-fixes.md)
 - [Stores that stay level as they deepen](decisions/deep-stores.md)
@@ -84,7 +83,6 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Release checks of 0.3.0](decisions/release-checks-0.3.0.md)
 - [Creating, deleting and forking replicas in a running node](decisions/replica-lifecycle.md)
 - [The fixed cost of an epoch](decisions/replication-fixed-cost.md)
-- [The rules of replication in 0.3.0](decisions/replication-rules.md)
 - [The rule of request ids](decisions/request-id-rule.md)
 - [The scope and the digest of a request id](decisions/request-ids.md)
 - [The node repeats aborted sends](decisions/resends-in-the-node.md)

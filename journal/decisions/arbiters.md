@@ -1,6 +1,6 @@
 # Arbiters
 
-[The list of rules](replication-rules.md#arbiters) has the result.
+[The list of rules](../../src/protocol/replication/README.md#arbiters) has the result.
 
 ## The problem
 

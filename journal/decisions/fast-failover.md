@@ -1,6 +1,6 @@
 # A failover of half a second
 
-[The list of rules](replication-rules.md#failover) has the result.
+[The list of rules](../../src/protocol/replication/README.md#failover) has the result.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A read of several busy accounts needs all of them free at one moment. Under wait-die it aborted itself or the payments, and each abort
-withdrew a provisional answer and cost a round trip to the client. [The list of rules](commit-rules.md#lock-queues-and-retries)
+withdrew a provisional answer and cost a round trip to the client. [The list of rules](../../src/protocol/commit/README.md#lock-queues-and-retries)
 has the rules that replaced this.
 
 ## Steps

@@ -1,6 +1,6 @@
 # Moving copies
 
-[The list of rules](replication-rules.md#moving-a-copy) has the steps.
+[The list of rules](../../src/protocol/replication/README.md#moving-a-copy) has the steps.
 
 ## The problem
 

@@ -69,47 +69,4 @@ Sizes are the sums over all five nodes, in MiB. The load began at about second 3
 - A resend that fills an `id_partition` can copy results into a shard's log just after that shard's purge, if the shard of the original row has a lower horizon.
 - The libraries have no `delete_range`; only the command has the loop.
 
-## The rules in 0.3.0
-
-The **settings** are the policy with its version, and the clocks of the last requested purge and erasure. Two settings merge by their maxima. The commands read them from all nodes through
-the service `Retention`, and send new ones to all leaders. Each leader passes its settings to the next shard every second, so a command that dies halfway still reaches all.
-The same message tells how long ago any leader got a write without a request time. For a minute after one, every node refuses to start a retention of request ids. The log [has the time too](../bugs/untimed-writes-after-a-restart.md).
-
-A leader logs a `Retention` record with the settings and its **horizons**, under a new clock. It is the last change of its epoch, so replicas pass the horizons to their stores between epochs.
-
-| User | Horizons |
-|---|---|
-| Transactions | Those of the leader's sealed epochs |
-| A snapshot read | The last ones at or below its clock |
-| A digest, and the removal of rows from files | Those of the checkpoint |
-
-A send gets `EXPIRED` if its request time is below the horizon of any shard that checks its id. A row expires if its **row clock** is, which is the highest of:
-
-- its stamp plus one second;
-- the time in its id, if that is a UUIDv7;
-- the declared request time, which the row stores only if it is more than a second ahead of the shard's clock.
-
-So the row clock is never below the request time, and a send that is not refused finds all rows of earlier sends. No clock of a client needs to be right for that.
-A row that [fills an `id_partition`](commit-rules.md#request-ids-and-expressions) lasts as if its send had stored it. A rejection from release 0.1.0 has no stamp, and never expires.
-
-A duplicate outranks `EXPIRED`, which outranks id conflicts. Otherwise the last secondary row of a request would make its unchanged resend a conflict, and the caller would choose a new id.
-
-An id can be stored again after its row has expired. The runs of requests have no order, so a store filters each run before it merges or searches them.
-
-The manifest has a summary of each table: the range of its row clocks, its oldest results, and a range of stamps for each history prefix.
-
-- A table whose rows have all expired is dropped without being read. Most tables of a steady load end this way.
-- A table is rewritten alone once some of its data has been expired for an eighth of the retention.
-- Flushes and merges omit expired data.
-
-A store checkpoints at least once in that eighth, because only checkpointed horizons remove rows.
-
-The horizons name the **scope** of the last purge: a clock up to which all writes precede the record, and the horizon of results. A leader starts a purge when one is requested, or
-when the results up to an erasure have expired. It then also restarts the templates of its epochs, which can contain values. Each replica:
-
-1. checkpoints, and rewrites every table that has expired data, however recent;
-2. makes an exhaustive [purge pass](../../src/storage/README.md#deleted-and-overwritten-rows) over its items, and a second one for the tombstones;
-3. waits until its node has started a new log segment and, 15 seconds later, has removed the older ones, the spare file and the catch-up files;
-4. waits until the replaced tables are unlinked, and records the scope in its manifest.
-
-A restart before the last step repeats the purge.
+The resulting rules are [beside the code](../../src/protocol/retention/README.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 Speculation has three expected failures: a crash rolls back unrelated transactions, the slowest shard delays all
-others, and hot keys form chains. Each [scheduling rule](commit-rules.md#scheduling) must justify its code.
+others, and hot keys form chains. Each [scheduling rule](../../src/protocol/commit/README.md#scheduling) must justify its code.
 
 ## Each rule by itself
 

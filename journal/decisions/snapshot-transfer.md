@@ -1,6 +1,6 @@
 # The speed of a snapshot transfer
 
-[The list of rules](replication-rules.md#snapshots) describes the result.
+[The list of rules](../../src/protocol/replication/README.md#snapshots) describes the result.
 
 ## The problem
 

@@ -62,35 +62,4 @@ The forks took 0.3 to 0.7 s of that. The whole pause, which includes the drain b
 - A snapshot read that a gateway with an old topology sends to the parent is aborted as `no_replica`, and left to the library's resend.
 - The client's routing hint has only buckets, so a request for a child that has moved within its site takes one more hop.
 
-## The rules in 0.3.0
-
-The routes of the [topology](../../docs/internals/topology.md) map a partition to a **bucket**, which is one of the shards that the cluster was created with. The **split tree** (`src/model/split_tree.h`) maps it on to
-its owner. A child takes either one named partition, or the upper half of its parent's **tags**. A tag is a 32-bit hash of the partition, by which a store sorts its items.
-Request ids belong to their partitions, and go with them.
-
-| Step | Who | What |
-|---|---|---|
-| 1 | Any node | It adds the child to the topology. Nodes that learn this version send the child's work to the child, and hold it until that has a leader. |
-| 2 | The parent's leader (`src/protocol/split`) | It refuses every waiting or new piece that uses the child's partitions, even only for a request id. The origins repeat those transactions. |
-| 3 | The parent's leader | Once no open `Prepare` or `Writes` record uses them, it logs `Split`, with a new clock. So no lock, attempt or dependency moves. `Commit` records stay with the parent. |
-| 4 | Each copy | It applies `Split`, checkpoints, and [forks its store](../../docs/internals/formats.md). The child starts as a checkpoint at term 1, epoch 1, with the parent's membership and retention record, and the clock of `Split`. |
-| 5 | The child's copies | They elect a leader, and the held work proceeds. |
-| 6 | The parent's leader | When the child has a durable epoch, it logs `SplitDone`. Compactions then drop the other shard's rows from both stores. |
-
-The child's partitions pause from step 1 to step 5. A split cannot be cancelled: if step 3 waits for a shard without a leader, so do these partitions.
-A parent takes its children one at a time, and different parents split independently.
-
-Between `Split` and `SplitDone`, the parent keeps the child's rows, and neither advances its retention horizons nor gives up a copy. So a copy that restarts, learns the topology late,
-or skips `Split` through a snapshot can still create the same child. A replica of a child that lacks the first checkpoint never campaigns, and gets a snapshot.
-
-Only the logs say who owns a partition, so a late topology costs time but causes no wrong answer.
-
-- A new leader takes its partitions from its log. An origin passes on a send that has to start elsewhere.
-- A position of an unknown shard is pending, and messages for its leader are held.
-- Leaders name their last child in their clock replies, and a fresh read waits for that child too.
-
-The parent has the snapshots of the child's partitions up to the clock of `Split`, and the child has the later ones. After `Split`, the parent refuses their local reads,
-since it knows nothing of the child's writes. A pin from before a split stays readable on the parent.
-
-Clients read the pages of a pin by bucket, so `Page.shard_count` never changes. The cursor leads them through the bucket's shards as of the pin's clock (`src/protocol/snapshot/page_cursor.h`),
-one after the other.
+The resulting rules are [beside the code](../../src/protocol/split/README.md).

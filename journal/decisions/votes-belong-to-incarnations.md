@@ -1,6 +1,6 @@
 # Votes belong to incarnations
 
-This replaces [the voting rule](voting-rule.md) of release 0.2.0. [The list of rules](replication-rules.md#lost-and-stale-disks) has the present ones.
+This replaces [the voting rule](voting-rule.md) of release 0.2.0. [The list of rules](../../src/protocol/replication/README.md#lost-and-stale-disks) has the present ones.
 
 ## The problem
 

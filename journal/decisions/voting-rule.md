@@ -12,7 +12,7 @@ that nobody else does.
 ## The rule
 
 A replica votes and counts as a copy only if it knows a bound of all that it has acknowledged, and it elects no log that ends before that bound.
-[The list of rules](replication-rules.md#lost-and-stale-disks) has the four sources of a bound.
+[The list of rules](../../src/protocol/replication/README.md#lost-and-stale-disks) has the four sources of a bound.
 
 The argument for the bound from two peers, with faulty disks at one site at a time:
 

@@ -9,7 +9,7 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 CONTENTS_PAGE = SOURCE_DIRECTORY / "docs" / "README.md"
 MANUAL_PAGES = sorted(CONTENTS_PAGE.parent.rglob("*.md"))
-OTHER_PAGE_PATTERNS = ("*.md", "src/*/README.md", "tests/README.md")
+OTHER_PAGE_PATTERNS = ("*.md", "src/**/README.md", "tests/README.md")
 OTHER_PAGES = sorted(page for pattern in OTHER_PAGE_PATTERNS for page in SOURCE_DIRECTORY.glob(pattern))
 ALL_PAGES = [*OTHER_PAGES, *MANUAL_PAGES]
 
