@@ -54,7 +54,7 @@ Three alternations of 15 s at 1,000,000/s with 10 million accounts. They have no
 
 ## The limit
 
-The manual has all trials of 707b8452. On 8d3360ce, 20 servers that were offered 2,500,000/s refused work with the cause `worker_queue`, while their busiest worker used 0.74 of a core and the servers had up to 4.2 cores of
+On 707b8452, five servers confirmed all of 600,000/s with an excess of 18 (p50) and 97 ms (p99) at 24 us, and all of 800,000/s with 12 and 94 ms at 22 us. The manual has the other trials. On 8d3360ce, 20 servers that were offered 2,500,000/s refused work with the cause `worker_queue`, while their busiest worker used 0.74 of a core and the servers had up to 4.2 cores of
 steal time. That trial has no audit. It led to the [fix of the queue under overload](backlogs.md).
 
 At 6,000,000/s, the busiest of the 40 server processes used 4 of its 8 cores, and the busiest thread 0.86. One server had 4.8 cores of steal time. Nearly all refusals had the cause `worker_queue`. A merchant's shard then has
