@@ -26,6 +26,8 @@ const (
 // A backlog that keeps growing is the surplus of an overload, and ends.
 type resendPacer struct {
 	resendBudget, credit int
+	// Confirmations since the last refusal. Each permits one more request in flight without credit.
+	windowGrowth int
 	// Since the backlog began: the most unfinished requests, the count of growth, and the confirmations.
 	peakCount, growthCount  int
 	confirmationCount       int
@@ -51,6 +53,7 @@ func (p *resendPacer) exceedsBudget(waitingCount, unfinishedCount int, now time.
 
 func (p *resendPacer) recordConfirmation() {
 	p.confirmationCount++
+	p.windowGrowth++
 	if p.credit < maxResendCredit {
 		p.credit++
 	}
@@ -60,6 +63,7 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 	if p.credit -= refusalCost; p.credit < -maxResendCredit {
 		p.credit = -maxResendCredit
 	}
+	p.windowGrowth = 0
 	hasBacklog := waitingCount > maxExemptRequestCount
 	if p.isOverloaded(now) {
 		p.renewalEnd = now + renewalTime
@@ -90,7 +94,7 @@ func (p *resendPacer) recordRefusal(waitingCount, unfinishedCount int, now time.
 
 func (p *resendPacer) permitResend(inFlightCount int) bool {
 	if p.credit <= 0 {
-		return inFlightCount < maxExemptRequestCount
+		return inFlightCount < maxExemptRequestCount+p.windowGrowth
 	}
 	p.credit--
 	return true

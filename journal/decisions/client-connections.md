@@ -113,3 +113,7 @@ complete nothing, such as window updates, end the polling early; the larger limi
 | `TCP_CORK` around a window update and an answer | It saves one of three sends, an estimated 12%, and gRPC does not name a call's socket. |
 | A framing of our own between the C++ library and the node | It would meet the benchmark, but help no other client, and pass no proxy. |
 | A front end on a plain HTTP/2 library | Still the only remedy. It replaces the code that authenticates callers, so it needs a release with time for independent tests. |
+
+## Separate machines
+
+On one machine, the nodes and the generators compete for cores. The question for five servers and five generator machines of 8 cores each: is the target met if both sides have spare cores, and with how many front-end threads?

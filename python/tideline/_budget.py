@@ -33,6 +33,8 @@ class ResendPacer:
     def __init__(self, resend_budget: int) -> None:
         self._resend_budget = resend_budget
         self._credit = _MAX_CREDIT
+        # Confirmations since the last refusal. Each permits one more request in flight without credit.
+        self._window_growth = 0
         # Since the backlog began: the most unfinished requests, the confirmations, and the count of growth.
         self._peak_count = self._confirmation_count = self._growth_count = 0
         self._has_long_wait = False
@@ -43,11 +45,13 @@ class ResendPacer:
 
     def record_confirmation(self) -> None:
         self._confirmation_count += 1
+        self._window_growth += 1
         if self._credit < _MAX_CREDIT:
             self._credit += 1
 
     def record_refusal(self, unfinished_count: int, now: float) -> None:
         self._credit = max(self._credit - _REFUSAL_COST, -_MAX_CREDIT)
+        self._window_growth = 0
         has_backlog = len(self._requests) > _MAX_EXEMPT_REQUEST_COUNT
         if self._is_overloaded(now):
             self._renewal_end = now + _RENEWAL_TIME
@@ -102,7 +106,8 @@ class ResendPacer:
     def take_request(self, unfinished_count: int) -> Request | None:
         """Return a request that may be resent now."""
         in_flight_count = unfinished_count - len(self._requests)
-        if not self._due_requests or (self._credit <= 0 and in_flight_count >= _MAX_EXEMPT_REQUEST_COUNT):
+        window = _MAX_EXEMPT_REQUEST_COUNT + self._window_growth
+        if not self._due_requests or (self._credit <= 0 and in_flight_count >= window):
             return None
         if self._credit > 0:
             self._credit -= 1

@@ -98,6 +98,8 @@ class alignas(64) Request {
   Clock::time_point deadline;
   // Until the first send, the earliest time for it.
   Clock::time_point first_send_time;
+  // That of the current send.
+  Clock::time_point send_time;
   Callbacks callbacks;
 
   void assign_submission(const Transaction& transaction, const Submission& submission,

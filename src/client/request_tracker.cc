@@ -162,7 +162,7 @@ bool RequestTracker::resend_to_alternative(Request& request, Clock::time_point n
     return false;
   }
   const std::optional<int> endpoint_index = endpoints_.find_alternative(now);
-  if (!endpoint_index || !can_add_send(*endpoint_index, request)) return false;
+  if (!endpoint_index || !can_add_send(*endpoint_index, request, now)) return false;
   start_send(request, *endpoint_index, now);
   write_batch(*endpoint_index, now);
   return true;
@@ -190,35 +190,40 @@ size_t RequestTracker::fill_batches(Clock::time_point now) {
     // Any node serves a snapshot read from its nearest copy.
     int index = request->is_snapshot_read ? current_index
                                           : endpoints_.choose_endpoint(request->get_operations(), now);
-    if (!can_add_send(index, *request)) index = current_index;
-    if (!can_add_send(index, *request)) break;
+    if (!can_add_send(index, *request, now)) index = current_index;
+    if (!can_add_send(index, *request, now)) break;
     start_send(*request, index, now);
     ++request_count;
   }
   return request_count;
 }
 
-bool RequestTracker::can_add_send(int endpoint_index, const Request& request) {
+bool RequestTracker::can_add_send(int endpoint_index, const Request& request, Clock::time_point now) {
   const Batch& batch = batches_[endpoint_index];
   const bool has_space =
       batch.is_empty() || (batch.send_count < kMaxBatchRequestCount &&
                            batch.message.get_size() + request.get_size() <= kMaxBatchBytes);
-  return has_space && (request.kind == RequestKind::kPinRenewal || endpoints_.has_window(endpoint_index));
+  if (!has_space || request.kind == RequestKind::kPinRenewal) return has_space;
+  return endpoints_.has_window(endpoint_index) &&
+         !resend_pacer_.should_pause_stream(batch.unread_span.get_duration(), active_count_, now);
 }
 
 void RequestTracker::write_batch(int endpoint_index, Clock::time_point now) {
   Batch& batch = batches_[endpoint_index];
   endpoints_.write_batch(endpoint_index, batch.message, now);
   batch.send_count = 0;
+  batch.unread_span.record_write();
 }
 
 void RequestTracker::start_send(Request& request, int endpoint_index, Clock::time_point now) {
   request.is_long_transfer =
       endpoints_.record_send_start(endpoint_index, request.get_size(), request.may_take_long(), now);
   if (request.counts.send_count++ == 0) request.first_send_time = now;
+  request.send_time = now;
   request.endpoint_index = endpoint_index;
   Batch& batch = batches_[endpoint_index];
   ++batch.send_count;
+  batch.unread_span.record_send(now);
   request.append_send(batch.message, endpoints_.has_current_api(endpoint_index), highest_token_, now);
 }
 
@@ -233,6 +238,7 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
   const Clock::time_point now = Clock::now();
   const std::span<const AnswerView> answers = batch.get_answers();
   bool has_confirmation = false;
+  UnreadSpan& unread_span = batches_[endpoint_index].unread_span;
   ++message_count_;
   for (size_t index = 0; index < answers.size(); ++index) {
     // A request was last touched a round trip ago, and has left the cache.
@@ -251,6 +257,7 @@ void RequestTracker::handle_answers(int endpoint_index, const AnswerBatch& batch
       }
     }
     if (request == nullptr || request->endpoint_index != endpoint_index) continue;
+    unread_span.record_answer(request->send_time);
     if (answer.is_provisional) {
       handle_provisional_answer(*request, batch, answer);
     } else {

@@ -10,6 +10,7 @@
 #include "client/endpoint_set.h"
 #include "client/request.h"
 #include "client/resend_pacer.h"
+#include "client/unread_span.h"
 
 namespace tideline::client {
 
@@ -51,6 +52,7 @@ class RequestTracker final : public EndpointSet::Listener {
   struct Batch {
     rpc::MessageBuffer message;
     size_t send_count = 0;
+    UnreadSpan unread_span;
 
     bool is_empty() const { return send_count == 0; }
   };
@@ -69,7 +71,7 @@ class RequestTracker final : public EndpointSet::Listener {
   void end_late_queued_requests(Clock::time_point now);
   bool resend_to_alternative(Request& request, Clock::time_point now);
   size_t fill_batches(Clock::time_point now);
-  bool can_add_send(int endpoint_index, const Request& request);
+  bool can_add_send(int endpoint_index, const Request& request, Clock::time_point now);
   void write_batch(int endpoint_index, Clock::time_point now);
   void start_send(Request& request, int endpoint_index, Clock::time_point now);
   void end_send(Request& request);

@@ -20,11 +20,13 @@ class ResendPacer {
   void record_confirmation() {
     credit_ = std::min(credit_ + 1, kMaxCredit);
     ++confirmation_count_;
+    ++window_growth_;
   }
 
   // `waiting_count` of the client's `unfinished_count` requests wait for a resend, or for their first send.
   void record_refusal(size_t waiting_count, size_t unfinished_count, Clock::time_point now) {
     credit_ = std::max(credit_ - kRefusalCost, -kMaxCredit);
+    window_growth_ = 0;
     const bool has_backlog = waiting_count > kMaxExemptRequestCount;
     if (is_overloaded(now)) {
       renewal_end_ = now + kRenewalTime;
@@ -64,6 +66,14 @@ class ResendPacer {
     has_long_wait_ |= now - start_time >= kLongWait;
     return is_overloaded(now) && now - start_time >= kMaxOverloadQueueDelay;
   }
+  // Returns whether new sends must wait for a stream whose unanswered writes span `unread_duration`. In its
+  // buffers, a backlog could neither be counted nor ended.
+  bool should_pause_stream(Clock::duration unread_duration, size_t unfinished_count,
+                           Clock::time_point now) const {
+    return has_recent_refusal(now) && unfinished_count > kMaxExemptRequestCount &&
+           resend_budget_ < kMinUnlimitedBudget &&
+           unread_duration > (is_overloaded(now) ? kMaxOverloadUnreadDuration : kMaxUnreadDuration);
+  }
   bool has_recent_refusal(Clock::time_point now) const { return now < hold_end_; }
   bool is_overloaded(Clock::time_point now) const {
     return growth_count_ > kMaxGrowthCount && has_long_wait_ && has_recent_refusal(now);
@@ -71,7 +81,7 @@ class ResendPacer {
 
   // Returns whether a refused request may be resent now, beside `in_flight_count` requests.
   bool permit_resend(size_t in_flight_count) {
-    if (credit_ <= 0) return in_flight_count < kMaxExemptRequestCount;
+    if (credit_ <= 0) return in_flight_count < kMaxExemptRequestCount + window_growth_;
     --credit_;
     return true;
   }
@@ -90,6 +100,9 @@ class ResendPacer {
   static constexpr Clock::duration kOverloadHoldTime = std::chrono::milliseconds(500);
   // A shorter wait for the stream is normal between two writes.
   static constexpr Clock::duration kMaxOverloadQueueDelay = std::chrono::milliseconds(50);
+  // The first exceeds the time of a first answer from any site. In an overload, refusals answer sooner.
+  static constexpr Clock::duration kMaxUnreadDuration = std::chrono::milliseconds(500);
+  static constexpr Clock::duration kMaxOverloadUnreadDuration = std::chrono::milliseconds(100);
   // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s
   // renews it.
   static constexpr Clock::duration kRenewalTime = std::chrono::seconds(3);
@@ -98,6 +111,9 @@ class ResendPacer {
 
   const size_t resend_budget_;
   int credit_ = kMaxCredit;
+  // Confirmations since the last refusal. Each permits one more request in flight without credit. Credit
+  // alone only replaces a request, so without new arrivals a backlog would drain at a constant rate.
+  size_t window_growth_ = 0;
   // Since the backlog began: the most unfinished requests, the confirmations, and the count of growth.
   size_t peak_count_ = 0;
   size_t confirmation_count_ = 0;

@@ -34,10 +34,35 @@ TEST_F(ResendPacerTest, ResendsOncePerConfirmationAfterRefusalsEnd) {
   record_refusals(pacer_, 100s, /*growth=*/0);
   EXPECT_TRUE(pacer_.permit_resend(255));
   for (int count = 0; count < 1024; ++count) pacer_.record_confirmation();
-  EXPECT_FALSE(pacer_.permit_resend(256));
+  EXPECT_FALSE(pacer_.permit_resend(2000));
   pacer_.record_confirmation();
-  EXPECT_TRUE(pacer_.permit_resend(256));
+  EXPECT_TRUE(pacer_.permit_resend(2000));
+  EXPECT_FALSE(pacer_.permit_resend(2000));
+}
+
+TEST_F(ResendPacerTest, BacklogWithoutArrivalsDoublesItsSendsInEachRoundTrip) {
+  has_confirmations_ = false;
+  record_refusals(pacer_, 100s, /*growth=*/0);
+  for (const size_t expected_count : {256, 512, 1024, 2048, 4096, 8192}) {
+    size_t in_flight_count = 0;
+    while (pacer_.permit_resend(in_flight_count)) ++in_flight_count;
+    EXPECT_EQ(in_flight_count, expected_count);
+    for (; in_flight_count > 0; --in_flight_count) pacer_.record_confirmation();
+  }
+  record_refusals(pacer_, 1s, /*growth=*/0);
   EXPECT_FALSE(pacer_.permit_resend(256));
+}
+
+TEST_F(ResendPacerTest, UnreadStreamPausesOnlyBesideRefusals) {
+  EXPECT_FALSE(pacer_.should_pause_stream(10s, 1000, now_));
+  record_refusals(pacer_, 1s, /*growth=*/1);
+  EXPECT_FALSE(pacer_.should_pause_stream(500ms, 1000, now_));
+  EXPECT_TRUE(pacer_.should_pause_stream(501ms, 1000, now_));
+  record_refusals(pacer_, 3s, /*growth=*/1);
+  EXPECT_FALSE(pacer_.should_pause_stream(100ms, 1000, now_));
+  EXPECT_TRUE(pacer_.should_pause_stream(101ms, 1000, now_));
+  EXPECT_FALSE(pacer_.should_pause_stream(10s, 256, now_));
+  EXPECT_FALSE(pacer_.should_pause_stream(10s, 1000, now_ + 500ms));
 }
 
 TEST_F(ResendPacerTest, ResendsKeepUpWithFourPercentRefusals) {

@@ -199,6 +199,26 @@ TEST(RetryTest, OverloadEndsRequestsThatWaitForSlowStream) {
   EXPECT_EQ(unsent_result.retry_after, 7ms);
 }
 
+TEST(RetryTest, RequestsWaitInTheClientWhileRefusingNodeLagsBehindItsStream) {
+  // The long hint keeps the requests unfinished.
+  FakeNode node({{make_abort(v1::OVERLOADED, 0, 300'000)}});
+  Client client({.endpoints = {node.get_address()}, .timeout = 600s, .failover_timeout = 600s});
+  for (int count = 0; count < 300; ++count) client.submit(make_write(), {});
+  ASSERT_TRUE(wait_until([&] { return node.get_sends().size() == 300; }));
+  // The node reads half as fast as single requests arrive. Only those that wait in the client share a batch.
+  node.set_transfer_delay(100ms);
+  const auto count_batched_sends = [&] {
+    const auto send_count = std::ssize(node.get_sends());
+    return send_count - static_cast<ptrdiff_t>(node.get_batch_count());
+  };
+  const ptrdiff_t initial_count = count_batched_sends();
+  EXPECT_TRUE(wait_until([&] {
+    client.submit(make_write(), {});
+    std::this_thread::sleep_for(50ms);
+    return count_batched_sends() >= initial_count + 10;
+  }));
+}
+
 TEST(RetryTest, AbortedLookUpIsUnknown) {
   FakeNode node({Answers{make_abort(v1::UNAVAILABLE)}, Answers{make_answer(v1::NOT_FOUND)}});
   Client client(make_options({node.get_address()}));

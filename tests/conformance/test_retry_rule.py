@@ -177,6 +177,22 @@ def test_refused_request_waits_for_confirmations(client, start_node):
     assert (refused_call.wait_for_result().outcome, len(node.sends)) == ("committed", 595)
 
 
+def test_confirmations_without_refusals_permit_more_requests_in_flight(client, start_node):
+    # These refusals leave a credit of -180. The 45th confirmation permits a 301st request in flight.
+    node = start_node(*300 * [[]], *300 * [[LAST_REFUSAL]], [make_refusal(1)], [COMMITTED])
+    client.connect(node)
+    fill_client(client, node)
+    for _ in range(300):
+        client.execute(DEPOSIT)
+    refused_call = client.submit(DEPOSIT)
+    wait_until(lambda: len(node.sends) == 601)
+    for _ in range(44):
+        client.commit(DEPOSIT)
+    assert len(node.sends) == 645
+    client.commit(DEPOSIT)
+    assert (refused_call.wait_for_result().outcome, len(node.sends)) == ("committed", 647)
+
+
 def test_refused_requests_end_once_their_backlog_keeps_growing(client, start_node):
     node = start_node(*300 * [[]], lambda send: [make_refusal(1) if send.request_id else COMMITTED])
     client.connect(node, timeout_ms=10 * TIMEOUT_SECONDS * 1000)

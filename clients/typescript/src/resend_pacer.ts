@@ -28,6 +28,8 @@ const MIN_UNLIMITED_BUDGET = 1_000_000;
  */
 export class ResendPacer {
   #credit = MAX_CREDIT;
+  /** Confirmations since the last refusal. Each permits one more request in flight without credit. */
+  #windowGrowth = 0;
   /** Since the backlog began: the most unfinished requests, the confirmations, and the count of growth. */
   #peakCount = 0;
   #confirmationCount = 0;
@@ -56,11 +58,13 @@ export class ResendPacer {
 
   recordConfirmation(): void {
     this.#confirmationCount++;
+    this.#windowGrowth++;
     this.#credit = Math.min(this.#credit + 1, MAX_CREDIT);
   }
 
   recordRefusal(waitingCount: number, unfinishedCount: number, now: number): void {
     this.#credit = Math.max(this.#credit - REFUSAL_COST, -MAX_CREDIT);
+    this.#windowGrowth = 0;
     const hasBacklog = waitingCount > MAX_EXEMPT_REQUEST_COUNT;
     if (this.#isOverloaded(now)) {
       this.#renewalEnd = now + RENEWAL_MS;
@@ -84,7 +88,7 @@ export class ResendPacer {
   }
 
   permitResend(inFlightCount: number): boolean {
-    if (this.#credit <= 0) return inFlightCount < MAX_EXEMPT_REQUEST_COUNT;
+    if (this.#credit <= 0) return inFlightCount < MAX_EXEMPT_REQUEST_COUNT + this.#windowGrowth;
     this.#credit--;
     return true;
   }

@@ -26,6 +26,8 @@ final class ResendPacer {
 
   private final int resendBudget;
   private int credit = MAX_CREDIT;
+  // Confirmations since the last refusal. Each permits one more request in flight without credit.
+  private long windowGrowth;
   // Since the backlog began: the most unfinished requests, the confirmations, and the count of growth.
   private int peakCount;
   private long confirmationCount;
@@ -56,11 +58,13 @@ final class ResendPacer {
 
   void recordConfirmation() {
     confirmationCount++;
+    windowGrowth++;
     credit = Math.min(credit + 1, MAX_CREDIT);
   }
 
   void recordRefusal(int waitingCount, int unfinishedCount, double now) {
     credit = Math.max(credit - REFUSAL_COST, -MAX_CREDIT);
+    windowGrowth = 0;
     boolean hasBacklog = waitingCount > MAX_EXEMPT_REQUEST_COUNT;
     if (isOverloaded(now)) {
       renewalEnd = now + RENEWAL_MS;
@@ -86,7 +90,7 @@ final class ResendPacer {
 
   boolean permitResend(int inFlightCount) {
     if (credit <= 0)
-      return inFlightCount < MAX_EXEMPT_REQUEST_COUNT;
+      return inFlightCount < MAX_EXEMPT_REQUEST_COUNT + windowGrowth;
     credit--;
     return true;
   }
