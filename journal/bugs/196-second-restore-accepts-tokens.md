@@ -1,15 +1,15 @@
-# Two restores of one instant get one cluster id
+# A second restore accepts the tokens of the first
 
 **Found by** a tester (a model) who tried bug reports of other systems.
 
 **Symptom.** The second cluster accepted a token and a feed cursor of the first, and answered without their writes.
 
-**Cause.** The suggested id was a function of the archive and the instant.
+**Cause.** A token named only the cluster id. The suggested id was a function of the archive and the instant, and an operator can also reuse a cluster file.
 
-**Fix.** It has eight random hexadecimal digits. Ids that earlier releases have suggested stay valid.
+**Fix.** Tokens and cursors carry the cluster's [incarnation](../decisions/cluster-incarnation.md), which also covers a second `init`. The suggested id has eight random hexadecimal digits.
+Those digits were the first fix, and left a reused id undetected. Refusing the second restore is impossible, because it has the same inputs as the first.
 
-**Test.** `test_two_restores_of_one_instant_get_different_ids` in `tests/archive/test_backup.py`.
+**Tests.** `TopologyTest.TokenOfAnEarlierClusterWithTheSameIdIsRefused`, and in `tests/archive/test_backup.py`, `test_second_restore_with_one_id_refuses_the_tokens_and_cursors_of_the_first`
+and `test_two_restores_of_one_instant_get_different_ids`.
 
-**Cost.** None. An operator who reuses an id for a second restore, against the manual, is not detected: a restore never writes to its archive, and each node must be able to repeat it.
-
-`test_refuses_the_id_of_an_earlier_restore_that_has_run` is an expected failure for that. The second restore of a node has the same inputs as the first, so no check of them can refuse it.
+**Cost.** A new cluster serves only once shard 0 has stored the incarnation. A client that outlives the first cluster gets its writes refused until it restarts, as after any restore.

@@ -8,8 +8,9 @@
 If that last step fails, it still exits with 0, since a repeat would be the unsafe reaction. `status` warns of a mark.
 Refusing a split only while the last child lacks a leader would not do: the child usually has one by the time of the repeat.
 
-**Tests.** `SplitCommandTest.RepeatFinishesAnInterruptedCommand`, `Splitting.RequestIsRepeatedUntilItIsAcknowledged`.
+Cluster version 5 has no field for the mark, so a repeat cannot be told from a new request. The command therefore refuses to halve a shard before `finalize-upgrade`.
+Refusing only a shard that has been halved before would interrupt `--all` halfway, and let its repeat halve the children. `--partition` is idempotent, and the controller never repeats a request, so both still work.
 
-**Cost.** One more change of the topology for each command, and a field of cluster version 6. Until `finalize-upgrade`, a repeat still splits again, and the error says not to repeat.
+**Tests.** `SplitCommandTest.RepeatFinishesAnInterruptedCommand`, `Splitting.RequestIsRepeatedUntilItIsAcknowledged`, `Splitting.RequestIsRefusedBeforeTheUpgradeIsFinalized`.
 
-That loses no data, and cluster version 5 has no field for the mark. `Splitting.ExpectedFailureIfARequestIsRepeatedBeforeTheUpgradeIsFinalized` shows it.
+**Cost.** One more change of the topology for each command, a field of cluster version 6, and no halving by hand during an upgrade.

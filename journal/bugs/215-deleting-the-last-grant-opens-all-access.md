@@ -17,3 +17,13 @@ Refusing the reload was the other option. It would protect against an old file t
 **Cost.** One field and one version of the topology, and one setting. A cluster file that lacks its grants by mistake now refuses all clients of that node. A restart forgets the grants until the flag is stored, which needs `finalize-upgrade` and a leader of shard 0. A node that is rebuilt while no peer answers has only its cluster file until it learns the topology. One that was down for all the time that grants existed applies the flag from its next load.
 
 `UnfinalizedAccessTest.ExpectedFailureIfANodeRestartsAfterTheLastGrantIsDeleted` shows the restart before `finalize-upgrade`.
+
+**Why that remains.** Take two clusters of version 5 with TLS: one never had grants, and the other has lost its last. After a restart of all nodes, their cluster files, data directories and messages are equal, because version 5 stores
+nothing about grants. So a release either admits every certificate in both, or in neither. The first cluster is the default of 0.3.0, and must upgrade node by node with its file unchanged.
+
+| Option | Why not |
+|---|---|
+| Refuse to start without grants or `allow_all_without_grants` until the upgrade is finalized | It stops the upgrade of every default cluster. The setting would then stay in those files, and disable this fix for good. |
+| Refuse the reload that deletes the last grant | The next restart reads the same file. |
+| Ask the peers, which remember it | A restart of all nodes forgets it, and a cut-off node must still decide. |
+| Store the flag before version 6 | It misses the grants that only 0.3.0 has loaded, and 0.3.0 must be able to read what is stored. |

@@ -5,24 +5,20 @@
 **Cause.** A node accepted only the peers of its saved topology, and learned later topologies only from those peers.
 
 **Fix.** Every 2 s, a node asks each earlier node without a link for its topology, through the client port. If that lacks the asking node, it sends its own by `OfferTopology`. Only a node's certificate that the offered topology lists may call that.
-Having the returning node ask the addresses of its cluster file was rejected, because its file need not list the new node. The regression below made that a requirement after all.
+Having the returning node ask the addresses of its cluster file was rejected, because its file need not list the new node.
 
 **Test.** `TopologyTest.NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone`.
 
 **Cost.** A new gRPC method, and one thread. It works only if the new node reaches the other's client port, as `join` does, and if the other has this release.
 
 **A regression,** found by a tester (a model). A cluster was created again from its original file, and a node that the earlier cluster had added started with its old directory. The new nodes adopted its topology for good.
-Both clusters have the same id and fingerprint, so the offer was a valid successor. A node now adopts an offer only if both hold:
-
-- Its cluster file, as last loaded or reloaded, lists every node that the offer adds.
-- Shard 0 does not answer within 1.5 s. If it answers, its topology applies.
+Both clusters have the same id and fingerprint, so the offer was a valid successor. A topology now has the cluster's [incarnation](../decisions/cluster-incarnation.md). A node adopts an offer only if shard 0 does not answer within 1.5 s,
+and the offer has the incarnation that the node knows. In a cluster that an earlier release has created, which has none, its cluster file must list the added nodes instead.
 
 | Option | Why not |
 |---|---|
 | Refuse while a known peer has a link | Two nodes of a site that missed the addition together would refuse it. |
 | Only read shard 0 | It has no quorum while the new cluster's first node starts. |
+| Only require that the cluster file lists the added nodes | This was the first fix. A file can list them before their `add-node`, and a returning node with an outdated file stayed cut off. |
 
-`ForeignTopologyTest.TopologyOfAnEarlierClusterWithTheSameIdIsRefused` checks both conditions. The first test now reloads the returning node's file.
-A returning node with an outdated file and no earlier peer stays cut off until the file is reloaded; the new node logs that advice. An earlier cluster's offer is still adopted if the new cluster's file lists all of its added nodes before their `add-node`, and shard 0 does not answer.
-
-`ForeignTopologyTest.ExpectedFailureIfTheClusterFileListsTheAddedNodeAndShard0IsDown` shows that. A fix needs a random identity that all nodes of a cluster share before its first change, which `init` cannot create on each node separately.
+`ForeignTopologyTest` checks both kinds of cluster.

@@ -65,7 +65,8 @@ std::string describe_node_problem(const NodeReport& node) {
         node.may_hold_copies ? "" : "; it has no copies, so start it or run `tideline remove-node`");
   }
   if (node.status->state() == v1::NodeStatus::STOPPING) return "is stopping";
-  if (node.status->state() != v1::NodeStatus::SERVING) return "is starting";
+  if (node.status->state() != v1::NodeStatus::SERVING)
+    return node.status->start_count() == 0 ? "is starting" : "is starting, and waits for a peer or shard 0";
   std::vector<std::string> peers;
   for (const v1::LinkStatus& link : node.status->links()) {
     if (!link.is_connected()) peers.push_back(link.node_name());

@@ -140,7 +140,7 @@ ShardId TopologyClient::split_partition(const std::string& partition, Duration t
 }
 
 void TopologyClient::acknowledge_splits(const std::vector<ShardId>& children, Duration timeout) {
-  if (children.empty() || !is_split_repeatable(get_topology())) return;
+  if (children.empty()) return;
   v1::ChangeTopologyRequest request;
   request.mutable_acknowledge_splits()->mutable_shards()->Add(children.begin(), children.end());
   change_topology(request, read_monotonic_clock() + timeout);
@@ -336,10 +336,8 @@ Topology TopologyClient::change_topology(v1::ChangeTopologyRequest request, Time
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  throw std::runtime_error(fmt::format("timeout: {}. The change may have been made; {}", cause,
-                                       request.has_split_shard() && !is_split_repeatable(get_topology())
-                                           ? "`tideline status` shows the number of shards"
-                                           : "it is safe to repeat the command"));
+  throw std::runtime_error(
+      fmt::format("timeout: {}. The change may have been made; it is safe to repeat the command", cause));
 }
 
 void TopologyClient::wait_until_saved() {

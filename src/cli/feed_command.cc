@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "admin/token_codec_client.h"
 #include "archive/clock_text.h"
 #include "base/clock.h"
 #include "cli/commands.h"
@@ -33,20 +34,21 @@ struct FeedFlags {
   bool is_unordered = false;
 };
 
-std::string parse_position(const std::string& text, const std::string& cluster_id) {
+std::string parse_position(const std::string& text, const client::ClientOptions& client_options) {
   if (const std::optional<std::string> cursor = parse_cursor(text)) return *cursor;
-  const Token token = TokenCodec(cluster_id).encode_token(archive::parse_instant(text, cluster_id));
-  if (cluster_id.empty()) throw std::runtime_error("a time in --from or --until requires --dir or --config");
+  const uint64_t clock = archive::parse_instant(text, client_options.cluster_id);
+  const Token token = fetch_token_codec(client_options).encode_token(clock);
   return {token.data(), token.size()};
 }
 
-client::FeedOptions make_feed_options(const FeedFlags& flags, const std::string& cluster_id) {
+client::FeedOptions make_feed_options(const FeedFlags& flags, const client::ClientOptions& client_options) {
   client::FeedOptions options{.from_oldest = flags.from == "oldest",
                               .until_present = flags.until == "now",
                               .unordered = flags.is_unordered};
   if (flags.from && flags.from != "now" && !options.from_oldest)
-    options.cursor = parse_position(*flags.from, cluster_id);
-  if (flags.until && !options.until_present) options.end_cursor = parse_position(*flags.until, cluster_id);
+    options.cursor = parse_position(*flags.from, client_options);
+  if (flags.until && !options.until_present)
+    options.end_cursor = parse_position(*flags.until, client_options);
   const std::pair<std::string, std::string> numbers = absl::StrSplit(flags.consumer, absl::MaxSplits('/', 1));
   if (!absl::SimpleAtoi(numbers.first, &options.consumer_index) ||
       !absl::SimpleAtoi(numbers.second, &options.consumer_count) ||
@@ -76,7 +78,7 @@ std::timed_mutex& exit_on_stop_signal(bool has_end) {
 
 void run_feed(const DataArguments& arguments, const FeedFlags& flags) {
   const client::ClientOptions client_options = make_client_options(arguments);
-  client::FeedOptions options = make_feed_options(flags, client_options.cluster_id);
+  client::FeedOptions options = make_feed_options(flags, client_options);
   options.partition_prefix = arguments.partition;
   std::string cursor = flags.cursor_file ? read_cursor_file(*flags.cursor_file) : "";
   std::optional<FeedOutputFile> output_file;

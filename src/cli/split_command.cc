@@ -111,11 +111,9 @@ class SplitCommand {
       return is_serving ? "" : fmt::format("a leader of the new shard {}", child);
     });
     if (obstacle.empty()) return;
-    const bool is_repeatable = flags_.partition || is_split_repeatable(client_.get_topology());
     throw std::runtime_error(fmt::format(
-        "timeout after {} waiting for {}. The split continues, {}", format_duration(flags_.timeout), obstacle,
-        is_repeatable ? "and it is safe to repeat the command"
-                      : "so do not repeat the command; see `tideline status`"));
+        "timeout after {} waiting for {}. The split continues, and it is safe to repeat the command",
+        format_duration(flags_.timeout), obstacle));
   }
 
   const SplitFlags& flags_;

@@ -42,8 +42,14 @@ absl::Status split_shard_once(Topology& topology, uint32_t parent, size_t shard_
   if (absl::Status status = check_shard_exists(topology, parent); !status.ok()) return status;
   const auto shard = static_cast<ShardId>(parent);
   if (find_half(topology, shard, shard_count)) return absl::OkStatus();
+  if (topology.cluster_version < kVersion6) {
+    return absl::FailedPreconditionError(
+        "run `tideline finalize-upgrade` first: until then the cluster cannot recognize a repeated command, "
+        "which "
+        "would halve the shard again");
+  }
   absl::Status status = split_shard(topology, shard);
-  if (status.ok()) topology.shards.back().is_split_unreported = is_split_repeatable(topology);
+  if (status.ok()) topology.shards.back().is_split_unreported = true;
   return status;
 }
 

@@ -135,6 +135,7 @@ bool Topology::is_successor_of(const Topology& earlier) const {
   };
   return version > earlier.version && cluster_version >= earlier.cluster_version &&
          compute_fingerprint() == earlier.compute_fingerprint() &&
+         (incarnation == earlier.incarnation || !earlier.has_random_incarnation()) &&
          get_bucket_count() == earlier.get_bucket_count() &&
          std::ranges::mismatch(earlier.splits.list_splits(), splits.list_splits()).in1 ==
              earlier.splits.list_splits().end() &&

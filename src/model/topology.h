@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/cluster_version.h"
+#include "model/cluster_incarnation.h"
 #include "model/ids.h"
 #include "model/split_tree.h"
 
@@ -122,6 +123,8 @@ struct Topology {
   // A node has loaded a grant, so a cluster file without any does not allow every certificate. Requires
   // kVersion6.
   bool requires_grants = false;
+  // It is kUnknownIncarnation after `init`, until the first change. Requires kVersion6.
+  ClusterIncarnation incarnation = kLegacyIncarnation;
 
   // The buckets are the shards that the cluster was created with. All later shards result from their splits.
   size_t get_bucket_count() const { return shards.size() - splits.get_count(); }
@@ -148,7 +151,11 @@ struct Topology {
   // Returns a hash of what peers and stored data must agree on: the node ids, the placement of replicas and
   // the mapping of partitions in the first version. All versions of a topology have the same.
   uint64_t compute_fingerprint() const;
-  // True if this can be a later version of `earlier`: it keeps its fingerprint and all of its ids.
+  bool has_random_incarnation() const {
+    return incarnation != kLegacyIncarnation && incarnation != kUnknownIncarnation;
+  }
+  // True if this can be a later version of `earlier`: it keeps its fingerprint, a random incarnation, and all
+  // of its ids.
   bool is_successor_of(const Topology& earlier) const;
 
   bool operator==(const Topology&) const = default;
@@ -157,7 +164,7 @@ struct Topology {
     visit(cluster_version);
     visit.set_version(cluster_version);
     visit(version, original_fingerprint, sites, nodes, shards, routes, splits);
-    if (visit.has_version(kVersion6)) visit(requires_grants);
+    if (visit.has_version(kVersion6)) visit(requires_grants, incarnation);
   }
 };
 

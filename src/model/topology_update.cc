@@ -57,6 +57,8 @@ std::optional<absl::Status> TopologyUpdate::handle_row(std::string_view results)
     if (stored->version >= topology_.version) topology_ = *std::move(stored);
   }
   Topology next = topology_;
+  if (next.incarnation == kUnknownIncarnation)
+    next.incarnation = static_cast<ClusterIncarnation>(1 + unique_id_ % (kUnknownIncarnation - 1));
   if (absl::Status status = change_(next); !status.ok() || next == topology_) return status;
   if (absl::Status status = check_residency(topology_, next); !status.ok()) return status;
   next.version = topology_.get_next_version();

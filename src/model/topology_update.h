@@ -22,8 +22,9 @@ class TopologyUpdate {
   // Must be idempotent, because it is applied again after a conflict or an unknown outcome.
   using Change = std::function<absl::Status(Topology&)>;
 
-  // `known_topology` is the node's, and stands in for the row until the first change. `unique_id` keeps the
-  // request ids apart from those of other updates.
+  // `known_topology` is the node's, and stands in for the row until the first change. `unique_id` is random.
+  // It keeps the request ids apart from those of other updates, and gives the first update of a cluster its
+  // incarnation.
   TopologyUpdate(std::string cluster_id, Topology known_topology, Change change, uint64_t unique_id);
 
   // The result points into this object.

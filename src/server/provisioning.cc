@@ -36,6 +36,7 @@ absl::Status initialize_data_directory(const ClusterConfig& config, NodeId node,
   Topology topology = config.make_topology();
   topology.version = 1;
   topology.cluster_version = versions.newest;
+  if (topology.cluster_version >= kVersion6) topology.incarnation = kUnknownIncarnation;
   const absl::Status status = check_permitted_sites(topology);
   return status.ok() ? create_directory(config, node, topology, versions) : status;
 }

@@ -50,7 +50,7 @@ class FeedTest : public testing::Test {
 
   Stream& add_stream(uint64_t after_clock = kStartClock, uint64_t end_clock = UINT64_MAX) {
     Stream& stream = streams_.emplace_back();
-    stream.builder.emplace(stream.request, nullptr, TokenCodec("cluster"), after_clock, end_clock,
+    stream.builder.emplace(stream.request, nullptr, TokenCodec("cluster", 1), after_clock, end_clock,
                            [&stream](const v1::FeedBatch& batch) { stream.batches.push_back(batch); });
     return stream;
   }

@@ -3,10 +3,12 @@
 import os
 import re
 import shutil
+import subprocess
 
 import pytest
 from archive_support import (
     CLUSTER_OPTIONS,
+    PROGRAM,
     SITES,
     connect_client,
     format_token_time,
@@ -115,13 +117,18 @@ def test_two_restores_of_one_instant_get_different_ids(history, tmp_path):
     assert len({re.search(r'set cluster_id = "(.*)"', error)[1] for error in errors}) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a restore writes nothing to its archive, so no record has the id")
-def test_refuses_the_id_of_an_earlier_restore_that_has_run(history, tmp_path):
+def test_second_restore_with_one_id_refuses_the_tokens_and_cursors_of_the_first(history, tmp_path):
     with run_restored_cluster(tmp_path, history[0]) as cluster:
-        cluster.run_command("put", "tokyo/a", "name", "Alice", "--timeout=120")
-        config = shutil.copy(cluster.directory / "cluster.toml", tmp_path)
-    nodes = [f"--node={site}-1" for site in SITES]
-    run_tideline("restore", "--from", history[0], "--config", config, *nodes, expected_status=1)
+        token = cluster.run_command("put", "tokyo/a", "name", "A", "--print-token", "--timeout=120").strip()
+        cluster.run_command("cluster", "down", "--force")
+        shutil.copytree(cluster.directory, tmp_path / "files", ignore=shutil.ignore_patterns("data"))
+    config = (tmp_path / "files").rename(cluster.directory) / "cluster.toml"
+    run_tideline("restore", "--from", history[0], "--config", config, *(f"--node={site}-1" for site in SITES))
+    with run_cluster(tmp_path, "--archive", tmp_path / "second", *CLUSTER_OPTIONS) as cluster:
+        for arguments in ("get tokyo/a name --local --token", "feed --until=now --from"):
+            command = [PROGRAM, *arguments.split(), token, "--dir", cluster.directory, "--timeout=120"]
+            process = subprocess.run(command, capture_output=True, text=True)
+            assert process.returncode != 0 and "another cluster with the same cluster_id" in process.stderr
 
 
 @pytest.mark.parametrize("shard_count", [10, 7])

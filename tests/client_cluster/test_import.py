@@ -198,7 +198,7 @@ def test_renewal_repeats_no_batch_that_was_confirmed_after_an_unconfirmed_one(tm
             return subprocess.run(command, capture_output=True, text=True)
 
         assert run_import().returncode == 0
-        initialize_cluster_again(cluster)
+        initialize_cluster_again(cluster, accounts)
         edit_progress_file(accounts, batch_count=0)
         cluster.set_grant([""], ["permitted/"])
         # The denial of the first batch may arrive before the last one is sent.
@@ -216,8 +216,11 @@ def test_renewal_repeats_no_batch_that_was_confirmed_after_an_unconfirmed_one(tm
         assert len(read_balances(cluster, "denied/")) == 500
 
 
-def initialize_cluster_again(cluster):
-    """Replace the cluster with an empty one that has the same cluster id."""
+def initialize_cluster_again(cluster, accounts):
+    """Replace the cluster with an empty one that has the same cluster id.
+
+    It accepts the token in the progress file of `accounts`, like a cluster that 0.3.0 has created.
+    """
     cluster.run_command("cluster", "down", "--force")
     shutil.rmtree(cluster.directory / "data")
     config_file = cluster.directory / "cluster.toml"
@@ -225,6 +228,11 @@ def initialize_cluster_again(cluster):
     arguments = ["init", "--config", config_file, "--node", *names]
     subprocess.run([BUILD_DIRECTORY / "tideline", *arguments], check=True)
     cluster.run_command("cluster", "up")
+    token = cluster.run_command("put", "other", "item", "value", "--print-token", "--timeout=120").strip()
+    progress_file = Path(accounts + ".progress")
+    old_token = json.loads(progress_file.read_text())["token"]
+    # The last 16 digits are the clock.
+    progress_file.write_text(progress_file.read_text().replace(old_token[:-16], token[:-16]))
 
 
 def test_interrupted_import_skips_no_batch_of_an_earlier_cluster(tmp_path):
@@ -235,7 +243,7 @@ def test_interrupted_import_skips_no_batch_of_an_earlier_cluster(tmp_path):
     with run_cluster(tmp_path, "--tls", *FAST_OPTIONS) as cluster:
         target = ["--endpoint", cluster.endpoints[0], "--tls-dir", cluster.directory / "tls"]
         subprocess.run([BUILD_DIRECTORY / "tideline", "import", accounts, *COLUMNS, *target], check=True)
-        initialize_cluster_again(cluster)
+        initialize_cluster_again(cluster, accounts)
         cluster.set_grant([""], ["last/"])
 
         # The denial of the first batch may arrive before the last one is sent.
@@ -254,7 +262,7 @@ def test_renewal_reports_the_rows_that_only_an_earlier_cluster_had(tmp_path):
     accounts = write_accounts(tmp_path / "accounts.csv", "again/", 2000)
     with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
         cluster.run_command("import", accounts, *COLUMNS)
-        initialize_cluster_again(cluster)
+        initialize_cluster_again(cluster, accounts)
         cluster.run_command("retention", "set", "--request-ids", "1s", "--confirm")
         wait_for_expiry(cluster)
         cluster.run_command("retention", "set", "--request-ids", "forever", "--confirm")
@@ -273,7 +281,7 @@ def test_renewal_reports_skipped_rows_whose_keys_have_other_values(tmp_path):
     import_command = ("import", accounts, *COLUMNS, "--overwrite")
     with run_cluster(tmp_path, *FAST_OPTIONS) as cluster:
         cluster.run_command(*import_command)
-        initialize_cluster_again(cluster)
+        initialize_cluster_again(cluster, accounts)
         cluster.run_command("import", str(old_accounts), *COLUMNS)
         cluster.run_command("retention", "set", "--request-ids", "1s", "--confirm")
         wait_for_expiry(cluster)

@@ -113,7 +113,9 @@ TopologyUpdate::Change SimulatedOperator::draw_command() {
   if (random.draw_bool(split_probability_)) {
     if (!can_split_shard(shard)) return {};
     return [shard, count = known.shards.size()](Topology& topology) {
-      return split_shard_once(topology, shard, count);
+      // Before kVersion6, a command of 0.3.0 splits without the mark.
+      if (topology.cluster_version >= kVersion6) return split_shard_once(topology, shard, count);
+      return find_half(topology, shard, count) ? absl::OkStatus() : split_shard(topology, shard);
     };
   }
   const std::string node = random.draw_element(known.nodes).name;

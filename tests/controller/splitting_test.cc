@@ -110,27 +110,24 @@ TEST(Splitting, ChildOfAPinnedShardIsPinned) {
 }
 
 TEST(Splitting, RequestIsRepeatedUntilItIsAcknowledged) {
-  for (const ClusterVersion version : {kVersion5, kVersion6}) {
-    Topology topology = ModelCluster(kShardCount).topology;
-    topology.cluster_version = version;
-    ASSERT_TRUE(split_shard_once(topology, 2, kShardCount).ok());
-    ASSERT_EQ(decode_topology(encode(topology)), topology);
-    if (version == kVersion5) continue;
-    ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
-    EXPECT_EQ(topology.shards.size(), kShardCount + 1);
-    ASSERT_TRUE(acknowledge_splits(topology, std::vector<uint32_t>{kShardCount}).ok());
-    ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
-    EXPECT_EQ(topology.shards.size(), kShardCount + 2);
-  }
-}
-
-// A fix replaces the count with kShardCount + 1.
-TEST(Splitting, ExpectedFailureIfARequestIsRepeatedBeforeTheUpgradeIsFinalized) {
   Topology topology = ModelCluster(kShardCount).topology;
-  topology.cluster_version = kVersion5;
+  topology.cluster_version = kVersion6;
   ASSERT_TRUE(split_shard_once(topology, 2, kShardCount).ok());
+  ASSERT_EQ(decode_topology(encode(topology)), topology);
+  ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
+  EXPECT_EQ(topology.shards.size(), kShardCount + 1);
+  ASSERT_TRUE(acknowledge_splits(topology, std::vector<uint32_t>{kShardCount}).ok());
   ASSERT_TRUE(split_shard_once(topology, 2, kShardCount + 1).ok());
   EXPECT_EQ(topology.shards.size(), kShardCount + 2);
+}
+
+TEST(Splitting, RequestIsRefusedBeforeTheUpgradeIsFinalized) {
+  Topology topology = ModelCluster(kShardCount).topology;
+  topology.cluster_version = kVersion5;
+  EXPECT_TRUE(absl::IsFailedPrecondition(split_shard_once(topology, 2, kShardCount)));
+  EXPECT_EQ(topology.shards.size(), kShardCount);
+  // The controller's splits and those of one partition need no mark.
+  EXPECT_TRUE(split_shard(topology, 2).ok() && split_partition(topology, "shop").ok());
 }
 
 TEST(Splitting, CanBeSwitchedOff) {

@@ -18,17 +18,30 @@ std::string format_token(const TokenCodec& codec, uint64_t clock) {
 std::string get_error(const absl::Status& status) { return std::string(status.message()); }
 
 TEST(TokenTest, KeepsItsClockAndSortsByIt) {
-  const TokenCodec codec("cluster");
+  const TokenCodec codec("cluster", 1);
   EXPECT_EQ(codec.decode_token(format_token(codec, UINT64_MAX - 1)).value(), UINT64_MAX - 1);
   EXPECT_LT(format_token(codec, 0xFF), format_token(codec, 0x100));
 }
 
 TEST(TokenTest, IsRefusedByAnotherClusterOrIfMalformed) {
-  const TokenCodec codec("cluster");
+  const TokenCodec codec("cluster", 1);
   const std::string token = format_token(codec, 7);
-  EXPECT_THAT(get_error(TokenCodec("restored").decode_token(token).status()), HasSubstr("another cluster"));
-  for (const std::string& malformed : {std::string(), token.substr(1), token + "x", "\2" + token.substr(1)})
+  EXPECT_THAT(get_error(TokenCodec("restored", 1).decode_token(token).status()),
+              HasSubstr("another cluster"));
+  for (const std::string& malformed : {std::string(), token.substr(1), token + "x", "\3" + token.substr(1)})
     EXPECT_THAT(get_error(codec.decode_token(malformed).status()), HasSubstr("malformed"));
+}
+
+TEST(TokenTest, IsRefusedByAnotherIncarnation) {
+  const std::array incarnations = {kLegacyIncarnation, ClusterIncarnation{1}, ClusterIncarnation{0x80000001}};
+  for (const ClusterIncarnation issuer : incarnations) {
+    const std::string token = format_token({"cluster", issuer}, 7);
+    EXPECT_EQ(get_token_incarnation(token), issuer);
+    for (const ClusterIncarnation receiver : incarnations) {
+      EXPECT_EQ(get_error(TokenCodec("cluster", receiver).decode_token(token).status()),
+                issuer == receiver ? "" : "token was issued by another cluster with the same cluster_id");
+    }
+  }
 }
 
 TEST(VerdictTest, DecodesRejectionsWithAndWithoutStamp) {

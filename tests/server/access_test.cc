@@ -184,12 +184,7 @@ TEST_F(AccessTest, RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted) {
 class UnfinalizedAccessTest : public AccessTest {
  protected:
   UnfinalizedAccessTest() {
-    cluster_.stop_all_nodes();
-    const ClusterConfig& config = cluster_.get_config();
-    for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) {
-      fs::remove_all(config.nodes[node].data_directory);
-      EXPECT_TRUE(initialize_data_directory(config, node, {.newest = kVersion5}).ok());
-    }
+    cluster_.initialize_nodes({.newest = kVersion5});
     cluster_.start_all_nodes();
     EXPECT_TRUE(reload_node({.grants = {kAdminGrant}}).ok());
     EXPECT_TRUE(reload_node({}).ok());

@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 constexpr size_t kShardCount = 8;
 
-TransactionParser make_parser() { return {TokenCodec("cluster"), kShardCount}; }
+TransactionParser make_parser() { return {TokenCodec("cluster", 1), kShardCount}; }
 
 std::string get_parse_error(const std::string& bytes) {
   TransactionParser parser = make_parser();
@@ -128,7 +128,7 @@ TEST(RequestParserTest, RefusesADeeplyNestedExpressionWithoutExhaustingTheStack)
 
 v1::Transaction make_read(const std::string& text, std::string_view cluster_id = "cluster") {
   auto transaction = parse_text<v1::Transaction>("tag: 9 " + text);
-  const Token token = TokenCodec(cluster_id).encode_token(77);
+  const Token token = TokenCodec(cluster_id, 1).encode_token(77);
   if (transaction.read_options().token() == "valid")
     transaction.mutable_read_options()->set_token(token.data(), token.size());
   return transaction;

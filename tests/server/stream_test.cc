@@ -133,6 +133,9 @@ TEST(StreamTest, LargeRequestsForOneShardDoNotBlockOtherRequests) {
 
 TEST(StreamTest, EndOfACallCancelsItsReadsButNotItsWrites) {
   TestCluster cluster({.limits = {.drain_timeout = Duration(0)}});
+  // The first start needs a send of its own.
+  cluster.start_all_nodes();
+  cluster.stop_all_nodes();
   // No send starts, and none times out.
   cluster.get_config().protocol.queue_limits = {
       .cost_per_iteration = 0, .burst_delay = kTestTimeout, .timeout = kTestTimeout};

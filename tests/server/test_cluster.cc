@@ -47,10 +47,18 @@ TestCluster::TestCluster(TestClusterOptions options) : options_(options), server
     config_.tls_directory = directory_.get_path() / "tls";
     create_test_certificates(config_);
   }
-  for (NodeId node = 0; node < kNodeCount; ++node) throw_on_error(initialize_data_directory(config_, node));
+  initialize_nodes();
 }
 
 TestCluster::~TestCluster() { stop_all_nodes(); }
+
+void TestCluster::initialize_nodes(ClusterVersions versions) {
+  stop_all_nodes();
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    std::filesystem::remove_all(config_.nodes[node].data_directory);
+    throw_on_error(initialize_data_directory(config_, node, versions));
+  }
+}
 
 void TestCluster::start_node(NodeId node, ClusterVersions versions) {
   auto server = start_server(config_, {.node = node, .limits = options_.limits, .versions = versions});
@@ -70,7 +78,8 @@ void TestCluster::start_all_nodes() {
   for (NodeId node = 0; node < kNodeCount; ++node) {
     const auto is_ready = [&] {
       const v1::NodeStatus status = get_status(node);
-      return std::ranges::count_if(status.shards(), is_at_home) == kShardCount;
+      return status.state() == v1::NodeStatus::SERVING &&
+             std::ranges::count_if(status.shards(), is_at_home) == kShardCount;
     };
     if (wait_until(is_ready)) continue;
     throw std::runtime_error("the cluster did not start: " + get_status(node).DebugString());

@@ -39,6 +39,8 @@ class TestCluster {
   ~TestCluster();
 
   ClusterConfig& get_config() { return config_; }
+  // Stops all nodes, and replaces their data directories with those of a new cluster with the same id.
+  void initialize_nodes(ClusterVersions versions = {});
   void start_node(NodeId node, ClusterVersions versions = {});
   Server& get_server(NodeId node) { return *servers_[node]; }
   void stop_node(NodeId node) { servers_[node].reset(); }

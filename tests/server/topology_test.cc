@@ -3,6 +3,7 @@
 
 #include "admin/admin_client.h"
 #include "admin/admin_credentials.h"
+#include "admin/admin_rpc.h"
 #include "admin/topology_client.h"
 #include "base/throw_on_error.h"
 #include "cluster/ports.h"
@@ -173,7 +174,6 @@ TEST_F(TopologyTest, NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone) {
   EXPECT_TRUE(client_.get_topology().nodes.at(3).is_dedicated);
   cluster_.stop_all_nodes();
   cluster_.start_node(1);
-  throw_on_error(cluster_.get_server(1).reload_addresses(grown_config_));
   EXPECT_TRUE(wait_until([&] {
     return std::ranges::any_of(cluster_.get_status(1).links(), [](const v1::LinkStatus& link) {
       return link.node_name() == "new-1" && link.is_connected();
@@ -181,49 +181,94 @@ TEST_F(TopologyTest, NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone) {
   }));
 }
 
-// Only node 1 runs, and gets the topology of an earlier cluster with the same id, which had added a node.
+// Node 1 gets the topology of an earlier cluster with the same id, which had added a node.
 class ForeignTopologyTest : public TopologyTest {
  protected:
-  ForeignTopologyTest() {
-    cluster_.start_node(1);
-    initial = get_value_or_throw(fetch_topology_report(cluster_.connect_to_node(1), 0, kTestTimeout))
-                  .topology.value();
-    foreign = initial;
-    foreign.original_fingerprint = initial.compute_fingerprint();
-    foreign.version = initial.get_next_version();
-    throw_on_error(register_node(foreign, {"new-1", "new", "127.0.0.1:1", "127.0.0.1:2", false}));
-    EXPECT_TRUE(foreign.is_successor_of(initial));
+  Topology fetch_topology() {
+    return get_value_or_throw(fetch_topology_report(cluster_.connect_to_node(1), 0, kTestTimeout))
+        .topology.value();
   }
 
-  grpc::Status offer_topology() {
+  // Returns the error, and expects an unchanged topology. The node waits for shard 0 for most of `timeout`.
+  std::string offer_topology(ClusterIncarnation incarnation, Duration timeout = std::chrono::seconds(2)) {
+    EXPECT_TRUE(wait_until([&] { return cluster_.get_status(1).start_count() > 0; }));
+    const Topology initial = fetch_topology();
+    Topology foreign = initial;
+    foreign.original_fingerprint = initial.compute_fingerprint();
+    foreign.version = initial.get_next_version();
+    foreign.incarnation = incarnation;
+    throw_on_error(register_node(foreign, {"new-1", "new", "127.0.0.1:1", "127.0.0.1:2", false}));
     v1::OfferTopologyRequest request;
     request.set_cluster_id(cluster_.get_config().cluster_id);
     request.set_topology(encode(foreign));
     v1::OfferTopologyResponse response;
-    return v1::TopologyAdmin::NewStub(cluster_.connect_to_node(1))
-        ->OfferTopology(make_context().get(), request, &response);
+    const grpc::Status status = call_method(
+        cluster_.connect_to_node(1), &v1::TopologyAdmin::Stub::OfferTopology, request, response, timeout);
+    EXPECT_EQ(fetch_topology(), initial);
+    return status.error_message();
   }
 
-  Topology initial;
-  Topology foreign;
+  // Repeats the offer until the error contains `text`, because a call can time out.
+  bool is_refused_with(ClusterIncarnation incarnation, std::string_view text) {
+    return wait_until(
+        [&] { return offer_topology(incarnation).find(text) != std::string::npos || HasFailure(); });
+  }
 };
 
-// A fix replaces the version with that of `initial`.
-TEST_F(ForeignTopologyTest, ExpectedFailureIfTheClusterFileListsTheAddedNodeAndShard0IsDown) {
+TEST_F(ForeignTopologyTest, IsRefusedIfTheClusterFileListsTheAddedNodeAndShard0IsDown) {
+  cluster_.start_node(1);
   throw_on_error(cluster_.get_server(1).reload_addresses(grown_config_));
-  EXPECT_TRUE(wait_until([&] { return offer_topology().ok(); }));
-  EXPECT_EQ(fetch_topology_version(1), foreign.version);
+  EXPECT_TRUE(is_refused_with(7, "shard 0, which stores the topology, has not confirmed"));
+
+  cluster_.start_all_nodes();
+  const ClusterIncarnation other_incarnation = fetch_topology().incarnation ^ 1;
+  EXPECT_TRUE(is_refused_with(other_incarnation, "is from another cluster"));
+  cluster_.stop_node(0);
+  cluster_.stop_node(2);
+  EXPECT_TRUE(is_refused_with(other_incarnation, "is from another cluster"));
+  EXPECT_TRUE(is_refused_with(kLegacyIncarnation, "is from another cluster"));
 }
 
-TEST_F(ForeignTopologyTest, TopologyOfAnEarlierClusterWithTheSameIdIsRefused) {
+TEST_F(ForeignTopologyTest, IsRefusedByAClusterWithoutAnIncarnation) {
+  cluster_.initialize_nodes({.newest = kVersion5});
+  cluster_.start_node(1);
   // Shard 0 has no quorum, so only the cluster file can reject the offer.
-  EXPECT_THAT(offer_topology().error_message(), HasSubstr("does not list node new-1"));
-  ASSERT_EQ(fetch_topology_version(1), initial.version);
+  EXPECT_TRUE(is_refused_with(kLegacyIncarnation, "does not list node new-1"));
 
   cluster_.start_all_nodes();
   throw_on_error(cluster_.get_server(1).reload_addresses(grown_config_));
-  EXPECT_THAT(offer_topology().error_message(), HasSubstr("is from another cluster"));
-  EXPECT_EQ(fetch_topology_version(1), initial.version);
+  EXPECT_THAT(offer_topology(kLegacyIncarnation, kTestTimeout), HasSubstr("is from another cluster"));
+}
+
+TEST_F(TopologyTest, TokenOfAnEarlierClusterWithTheSameIdIsRefused) {
+  const auto write_with_token = [&](const std::string& token) {
+    v1::Transaction transaction = make_put("a/1", "value");
+    if (!token.empty()) transaction.add_tokens(token);
+    return execute_transaction(cluster_.connect_to_node(1), transaction);
+  };
+  std::string token;
+  for (const ClusterVersion version : {kVersion5, kVersion6, kVersion6}) {
+    cluster_.initialize_nodes({.newest = version});
+    cluster_.start_all_nodes();
+    if (!token.empty()) EXPECT_THAT(write_with_token(token).error_message(), HasSubstr("same cluster_id"));
+    token = execute_transaction(cluster_.connect_to_node(0), make_get("a/1")).token();
+    TopologyClient(cluster_.get_config(), make_admin_credentials({}, "")).finalize_upgrade(kTestTimeout);
+    EXPECT_EQ(write_with_token(token).outcome(), v1::COMMITTED);
+  }
+}
+
+TEST_F(TopologyTest, NodeThatWasRebuiltWithoutPeersServesOnlyOnceItKnowsTheIncarnation) {
+  cluster_.start_all_nodes();
+  const uint32_t incarnation = describe_cluster(0).incarnation();
+  cluster_.stop_all_nodes();
+  std::filesystem::remove_all(cluster_.get_config().nodes[1].data_directory);
+  throw_on_error(declare_data_lost(cluster_.get_config(), 1, /*fetch_topology=*/{}));
+  cluster_.start_node(1);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(1).start_count() > 0; }));
+  EXPECT_EQ(cluster_.get_status(1).state(), v1::NodeStatus::STARTING);
+  cluster_.start_node(0);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(1).state() == v1::NodeStatus::SERVING; }));
+  EXPECT_EQ(describe_cluster(1).incarnation(), incarnation);
 }
 
 TEST_F(TopologyTest, ReloadAppliesTheNewAddressesOfAPeer) {
@@ -266,11 +311,13 @@ TEST_F(TopologyTest, LargeRequestIsRefusedAndALongNameIsNotEchoed) {
 }
 
 TEST_F(TopologyTest, ChangeWithoutAQuorumOfShardZeroFailsWithItsCause) {
+  cluster_.start_all_nodes();
+  cluster_.stop_all_nodes();
   cluster_.start_node(0);
   ASSERT_TRUE(wait_until([&] { return cluster_.get_status(0).state() == v1::NodeStatus::SERVING; }));
   EXPECT_THAT([&] { client_.remove_node("b-1", Duration(0)); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("it is safe to repeat the command")));
-  EXPECT_EQ(client_.fetch_topology().version, 1);
+  EXPECT_EQ(client_.fetch_topology().version, 2);
 }
 
 }  // namespace

@@ -5,8 +5,8 @@
 #include <stdexcept>
 
 #include "admin/cluster_certificates.h"
+#include "admin/token_codec_client.h"
 #include "chaos/client_conversion.h"
-#include "model/token.h"
 
 namespace tideline::chaos {
 namespace {
@@ -25,20 +25,24 @@ checker::WorkloadOptions make_workload_options(const LoadOptions& options) {
           .sends_pages = false};
 }
 
+client::ClientOptions make_client_options(const ClusterConfig& config, std::vector<std::string> endpoints) {
+  return {.endpoints = std::move(endpoints),
+          .tls = find_client_tls_options(config.tls_directory, config.access),
+          .cluster_id = config.cluster_id,
+          .discover_nodes = false};
+}
+
 }  // namespace
 
 std::unique_ptr<client::Client> create_client(const ClusterConfig& config,
                                               std::vector<std::string> endpoints) {
-  client::ClientOptions options{.endpoints = std::move(endpoints),
-                                .tls = find_client_tls_options(config.tls_directory, config.access),
-                                .cluster_id = config.cluster_id,
-                                .discover_nodes = false};
-  return std::make_unique<client::Client>(std::move(options));
+  return std::make_unique<client::Client>(make_client_options(config, std::move(endpoints)));
 }
 
 CheckedLoad::CheckedLoad(const ClusterConfig& config, const LoadOptions& options)
     : config_(config),
       options_(options),
+      token_codec_(fetch_token_codec(make_client_options(config, config.get_client_endpoints(0)))),
       workload_(config.make_topology(), make_workload_options(options)),
       random_(options.seed) {
   for (const NodeConfig& node : config.nodes) {
@@ -117,7 +121,7 @@ void CheckedLoad::submit_send(const checker::OutgoingSend& send) {
   if (options_.request_time != 0) options.request_time.emplace(Duration(options_.request_time));
   if (send.transaction.id_scope == IdScope::kPartition) options.id_scope = client::IdScope::kPartition;
   const ReadOptions& read_options = send.transaction.read_options;
-  const Token token = TokenCodec(config_.cluster_id).encode_token(read_options.clock);
+  const Token token = token_codec_.encode_token(read_options.clock);
   if (read_options.mode == ReadMode::kLocal) options.read_mode = client::ReadMode::kLocal;
   if (read_options.mode == ReadMode::kFresh) options.read_mode = client::ReadMode::kFresh;
   if (read_options.clock != 0) options.token = {token.data(), token.size()};

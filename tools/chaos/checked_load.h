@@ -15,6 +15,7 @@
 #include "checker/check.h"
 #include "checker/workload.h"
 #include "config/cluster_config.h"
+#include "model/token.h"
 #include "tideline/client.h"
 
 namespace tideline::chaos {
@@ -56,6 +57,7 @@ class CheckedLoad {
 
   const ClusterConfig config_;
   const LoadOptions options_;
+  const TokenCodec token_codec_;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   std::atomic<uint64_t> confirmed_count_ = 0;
 

@@ -18,7 +18,8 @@ constexpr uint64_t kRunId = 0x1234'5678'9ABC'DEF0;
 class SendEncoder {
  public:
   SendEncoder(const ClusterConfig& config, const Topology& topology)
-      : topology_(topology), parser_(TokenCodec(config.cluster_id), topology.shards.size()) {}
+      : topology_(topology),
+        parser_(TokenCodec(config.cluster_id, topology.incarnation), topology.shards.size()) {}
 
   Send encode_send(const client::Transaction& transaction, std::string_view request_id) {
     v1::Transaction header;

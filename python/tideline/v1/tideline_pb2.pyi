@@ -108,7 +108,7 @@ class AnswerBatch(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
 
 class ClusterDescription(_message.Message):
-    __slots__ = ["api_version", "cluster_id", "node_name", "nodes", "routes", "shards", "sites", "version"]
+    __slots__ = ["api_version", "cluster_id", "incarnation", "node_name", "nodes", "routes", "shards", "sites", "version"]
     class Node(_message.Message):
         __slots__ = ["client_address", "name", "site"]
         CLIENT_ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -132,6 +132,7 @@ class ClusterDescription(_message.Message):
         def __init__(self, replicas: _Optional[_Iterable[str]] = ...) -> None: ...
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    INCARNATION_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
@@ -140,13 +141,14 @@ class ClusterDescription(_message.Message):
     VERSION_FIELD_NUMBER: _ClassVar[int]
     api_version: int
     cluster_id: str
+    incarnation: int
     node_name: str
     nodes: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Node]
     routes: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Route]
     shards: _containers.RepeatedCompositeFieldContainer[ClusterDescription.Shard]
     sites: _containers.RepeatedScalarFieldContainer[str]
     version: str
-    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ..., api_version: _Optional[int] = ..., routes: _Optional[_Iterable[_Union[ClusterDescription.Route, _Mapping]]] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_name: _Optional[str] = ..., sites: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[ClusterDescription.Node, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ClusterDescription.Shard, _Mapping]]] = ..., version: _Optional[str] = ..., api_version: _Optional[int] = ..., routes: _Optional[_Iterable[_Union[ClusterDescription.Route, _Mapping]]] = ..., incarnation: _Optional[int] = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
     __slots__ = []

@@ -51,7 +51,8 @@ class FeedService::Stream {
         context_(context),
         request_(request),
         writer_(writer),
-        token_codec_(service.sources_.client.get_cluster_id()),
+        incarnation_(service.sources_.client.get_incarnation()),
+        token_codec_(service.sources_.client.get_cluster_id(), incarnation_),
         access_(service.authorizer_.check_reader(context, CertificateRole::kClient,
                                                  request.partition_prefix())) {}
 
@@ -86,6 +87,8 @@ class FeedService::Stream {
   void check_request() const {
     check_status(access_.status);
     check_status(check_feed_cluster(request_, service_.sources_.client.get_cluster_id()));
+    if (incarnation_ == kUnknownIncarnation)
+      throw StreamError(grpc::UNAVAILABLE, "no node has told the archiver the cluster's incarnation yet");
     const uint32_t consumer_count = std::max(request_.consumer_count(), 1U);
     if (request_.consumer_index() >= consumer_count || consumer_count > kMaxConsumerCount) {
       throw StreamError(grpc::INVALID_ARGUMENT,
@@ -221,6 +224,7 @@ class FeedService::Stream {
   grpc::ServerContext& context_;
   const v1::FeedRequest& request_;
   grpc::ServerWriter<v1::FeedBatch>& writer_;
+  const ClusterIncarnation incarnation_;
   const TokenCodec token_codec_;
   const CallerAccess access_;
   std::shared_ptr<SharedFeed> live_feed_;

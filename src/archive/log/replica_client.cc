@@ -151,7 +151,9 @@ void ReplicaClient::reconnect_nodes(bool reuses_connections) {
 void ReplicaClient::refresh_topology() {
   const std::lock_guard lock(update_mutex_);
   const std::optional<Topology> topology = topology_client_->find_topology();
-  if (!topology || topology->version <= topology_version_) return;
+  if (!topology || topology->version < topology_version_) return;
+  incarnation_ = topology->incarnation;
+  if (topology->version == topology_version_) return;
   replace_view(apply_topology(file_config_, *topology), /*reuses_connections=*/true);
   topology_version_ = topology->version;
 }
@@ -333,7 +335,7 @@ uint64_t ReplicaClient::read_fresh_clock(Duration timeout) const {
                      {.read_mode = client::ReadMode::kFresh});
   if (result.token.empty())
     throw_error<UnavailableError>("cannot read the cluster's clock: {}", result.to_string());
-  return get_value_or_throw(TokenCodec(get_cluster_id()).decode_token(result.token));
+  return get_token_clock(result.token);
 }
 
 }  // namespace tideline::archive

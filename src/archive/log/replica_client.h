@@ -65,6 +65,8 @@ class ReplicaClient {
   void cancel_calls() { stop_source_.request_stop(); }
 
   const std::string& get_cluster_id() const { return file_config_.cluster_id; }
+  // It is kUnknownIncarnation until refresh_topology has found it.
+  ClusterIncarnation get_incarnation() const { return incarnation_; }
   std::shared_ptr<const ClusterConfig> get_config() const;
   std::shared_ptr<const Topology> get_topology() const;
   size_t get_shard_count() const { return get_topology()->shards.size(); }
@@ -108,6 +110,7 @@ class ReplicaClient {
   std::optional<uint64_t> topology_version_;
   // By node name. They replace those of file_config_.
   std::map<std::string, Endpoint> reloaded_endpoints_;
+  std::atomic<ClusterIncarnation> incarnation_ = kUnknownIncarnation;
   mutable std::mutex view_mutex_;
   std::shared_ptr<const View> view_;
 };

@@ -136,6 +136,7 @@ void PeerSessions::handle_reply(NodeId sender, ProcessId process, const HelloRep
   const Time request_time = std::min(sent_at + Duration(reply.delay_us), now);
   clock_guard_.add_sample(sender, reply.wall_clock, request_time, now, reply.highest_clock);
   if (link_monitor_.record_reply(sender, reply, now - request_time, now) && is_running_) publish_links(now);
+  has_peer_with_derived_topology_ |= reply.topology_version == 0;
   if (reply.topology_version > topology_.version && now >= next_topology_request_) {
     next_topology_request_ = now + kTopologyRequestInterval;
     host_.send_frame(sender, encode(FrameKind::kTopologyRequest, config_.process));

@@ -72,6 +72,8 @@ class PeerSessions {
   void send_due_hello(NodeId peer, Time now);
   // Returns the time of the next call.
   Time run_timers(Time now);
+  // True once a peer has replied whose topology has the version 0.
+  bool has_peer_with_derived_topology() const { return has_peer_with_derived_topology_; }
 
  private:
   struct ReceivedHello {
@@ -100,6 +102,7 @@ class PeerSessions {
   Time next_topology_request_;
   // Of the last encoded topology from a peer.
   uint64_t received_topology_hash_ = 0;
+  bool has_peer_with_derived_topology_ = false;
   bool is_running_ = false;
   // Indexed by NodeId.
   std::vector<PeerChannel> channels_;

@@ -27,6 +27,8 @@ class AnswerEncoder {
   AnswerEncoder(const TokenCodec& token_codec, size_t shard_count)
       : token_codec_(token_codec), shard_count_(shard_count) {}
 
+  void set_token_codec(const TokenCodec& token_codec) { token_codec_ = token_codec; }
+
   void set_answer(uint64_t tag, const Answer& answer, AnswerForm form = {});
   // The outcome is DENIED if `cause` is PermissionDenied, and otherwise INVALID.
   void set_invalid_answer(uint64_t tag, const absl::Status& cause);
@@ -41,7 +43,7 @@ class AnswerEncoder {
   void put_commit(auto& fields) const;
   void put_page(auto& fields) const;
 
-  const TokenCodec token_codec_;
+  TokenCodec token_codec_;
   const size_t shard_count_;
   uint64_t tag_ = 0;
   // Null if the transaction is invalid.

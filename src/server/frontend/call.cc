@@ -111,9 +111,8 @@ absl::Status Call::check_permissions(const Transaction& transaction) {
 grpc::Status check_serving(const NodeRuntime& runtime) {
   const NodeState state = runtime.get_state();
   if (state == NodeState::kServing) return grpc::Status::OK;
-  return {grpc::StatusCode::UNAVAILABLE,
-          fmt::format("node {} is {}", runtime.get_node_config().name,
-                      state == NodeState::kStarting ? "starting" : "stopping")};
+  return {grpc::StatusCode::UNAVAILABLE, fmt::format("node {} is {}", runtime.get_node_config().name,
+                                                     state < NodeState::kServing ? "starting" : "stopping")};
 }
 
 grpc::ByteBuffer make_byte_buffer(const std::string& bytes) {

@@ -64,14 +64,20 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       large_request_pool_(runtime.get_large_request_pool()),
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
       reserve_(get_frontend_share(runtime, limits_.node_in_flight)),
-      token_codec_(runtime.get_config().cluster_id),
-      parser_(token_codec_, runtime.get_topology().get_bucket_count()),
-      encoder_(token_codec_, runtime.get_topology().get_bucket_count()),
+      incarnation_(runtime.get_incarnation()),
+      parser_({runtime.get_config().cluster_id, incarnation_}, runtime.get_topology().get_bucket_count()),
+      encoder_({runtime.get_config().cluster_id, incarnation_}, runtime.get_topology().get_bucket_count()),
       load_sampler_(load_recorder, std::random_device{}()),
       slow_request_threshold_(runtime.get_config().protocol.slow_request_threshold),
       open_batches_(runtime.get_worker_count()) {}
 
 void Dispatcher::dispatch_transaction(std::string_view bytes, AnswerSink& sink, Time now) {
+  if (const ClusterIncarnation incarnation = runtime_.get_incarnation(); incarnation != incarnation_) {
+    incarnation_ = incarnation;
+    const TokenCodec token_codec(runtime_.get_config().cluster_id, incarnation);
+    parser_.set_token_codec(token_codec);
+    encoder_.set_token_codec(token_codec);
+  }
   if (const absl::Status status = parser_.parse_transaction(bytes); !status.ok()) {
     return answer_invalid(parser_.get_tag(), status, sink);
   }
@@ -187,10 +193,11 @@ void Dispatcher::start_resends(Time now) {
                    now);
       continue;
     }
-    TIDELINE_CHECK(parser_.parse_transaction({send.request.get(), send.request_bytes}).ok());
+    // Only a token can have become invalid, if the node has adopted an incarnation since the first attempt.
+    const bool is_valid = parser_.parse_transaction({send.request.get(), send.request_bytes}).ok();
     Transaction transaction = parser_.get_transaction();
     send.sink->refresh_authorization();
-    send.is_resend_denied = !send.sink->authorize_transaction(transaction).ok();
+    send.is_resend_denied = !is_valid || !send.sink->authorize_transaction(transaction).ok();
     if (send.is_resend_denied) {
       // The client gets the abort of the last attempt, and its own resend gets the denial.
       Answer answer = make_abort_answer(resend->cause);

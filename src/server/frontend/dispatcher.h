@@ -152,7 +152,8 @@ class Dispatcher {
   SendWindow window_;
   ReserveWindow reserve_;
 
-  const TokenCodec token_codec_;
+  // That of the tokens of parser_ and encoder_.
+  ClusterIncarnation incarnation_;
   TransactionParser parser_;
   AnswerEncoder encoder_;
   // Indexed by SendHeader::slot.

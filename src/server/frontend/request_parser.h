@@ -26,6 +26,8 @@ class TransactionParser {
   TransactionParser(const TokenCodec& token_codec, size_t shard_count)
       : token_codec_(token_codec), shard_count_(shard_count) {}
 
+  void set_token_codec(const TokenCodec& token_codec) { token_codec_ = token_codec; }
+
   // Returns InvalidArgument with the cause unless `bytes` is a serialized v1::Transaction that is valid.
   absl::Status parse_transaction(std::string_view bytes);
 
@@ -40,7 +42,7 @@ class TransactionParser {
   absl::Status parse_operation(std::string_view bytes, Operation& operation);
   absl::Status convert_expected_entries(std::string_view operation_bytes, Operation& operation);
 
-  const TokenCodec token_codec_;
+  TokenCodec token_codec_;
   const size_t shard_count_;
   uint64_t tag_ = 0;
   bool is_final_only_ = false;

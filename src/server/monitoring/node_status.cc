@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 v1::NodeStatus::State convert_state(NodeState state) {
-  if (state == NodeState::kStarting) return v1::NodeStatus::STARTING;
+  if (state < NodeState::kServing) return v1::NodeStatus::STARTING;
   return state == NodeState::kServing ? v1::NodeStatus::SERVING : v1::NodeStatus::STOPPING;
 }
 
@@ -137,6 +137,7 @@ v1::ClusterDescription describe_cluster(const NodeRuntime& runtime) {
   description.set_node_name(runtime.get_node_config().name);
   description.set_version(TIDELINE_VERSION);
   description.set_api_version(kApiVersion);
+  description.set_incarnation(runtime.get_incarnation());
   const std::shared_ptr<const Topology> topology = runtime.get_current_topology();
   std::set<SiteId> sites;
   for (NodeId id = 0; id < topology->nodes.size(); ++id) {

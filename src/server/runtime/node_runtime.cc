@@ -184,9 +184,9 @@ absl::Status NodeRuntime::start_node() {
 
 void NodeRuntime::drain_and_stop_workers() {
   if (exchange_ == nullptr || state_ == NodeState::kStopped) return;
-  const bool was_serving = state_.exchange(NodeState::kDraining) == NodeState::kServing;
+  const bool was_running = state_.exchange(NodeState::kDraining) != NodeState::kStarting;
   wake_frontends();
-  if (was_serving) {
+  if (was_running) {
     for (const auto& driver : workers_) driver->post_task([](Worker& worker) { worker.begin_shutdown(); });
     const bool is_drained = wait_until_drained(read_monotonic_clock() + options_.limits.drain_timeout);
     log_event(is_drained ? "drained" : "drain timed out");
@@ -223,6 +223,27 @@ absl::StatusOr<std::vector<WorkerStatus>> NodeRuntime::collect_worker_statuses(D
   if (state_ == NodeState::kStopped) return std::vector<WorkerStatus>();
   return absl::UnavailableError(
       fmt::format("only {} of {} workers reported their status", statuses.size(), workers_.size()));
+}
+
+bool NodeRuntime::is_running() const {
+  const NodeState state = state_;
+  return state == NodeState::kAwaitingIncarnation || state == NodeState::kServing;
+}
+
+void NodeRuntime::accept_incarnation() {
+  // The lock keeps a concurrent call with an earlier topology from storing last.
+  std::unique_lock lock(peers_mutex_);
+  incarnation_ = get_current_topology()->incarnation;
+  lock.unlock();
+  serve_if_ready();
+}
+
+void NodeRuntime::serve_if_ready() {
+  NodeState expected = NodeState::kAwaitingIncarnation;
+  if (incarnation_ == kUnknownIncarnation || !state_.compare_exchange_strong(expected, NodeState::kServing))
+    return;
+  log_event("serving", {{"start_count", start_count_.load()}, {"incarnation", start_.get_incarnation()}});
+  wake_frontends();
 }
 
 void NodeRuntime::wake_frontends() {
@@ -309,6 +330,7 @@ void NodeRuntime::apply_topology(const std::shared_ptr<const Topology>& topology
       worker.set_append_limit(append_limit);
     });
   }
+  accept_incarnation();
   if (topology->nodes[options_.node].membership > NodeMembership::kActive) options_.on_removal();
 }
 
@@ -355,9 +377,9 @@ void NodeRuntime::start_workers() {
   worker_pool_.start_threads();
   start_count_ = record_.start_count;
   NodeState expected = NodeState::kStarting;
-  if (!state_.compare_exchange_strong(expected, NodeState::kServing)) return;
-  log_event("serving", {{"start_count", record_.start_count}, {"incarnation", start_.get_incarnation()}});
-  wake_frontends();
+  if (!state_.compare_exchange_strong(expected, NodeState::kAwaitingIncarnation)) return;
+  if (incarnation_ == kUnknownIncarnation) log_event("waiting for the cluster's incarnation");
+  serve_if_ready();
 }
 
 void NodeRuntime::record_new_session(NodeId peer) {

@@ -20,9 +20,11 @@
 
 namespace tideline {
 
-// A node passes through the states in this order, and may skip kServing.
+// A node passes through the states in this order, and may skip any but the first and the last.
 enum class NodeState : uint8_t {
   kStarting,
+  // The workers run, but clients are refused, because their tokens need the cluster's incarnation.
+  kAwaitingIncarnation,
   kServing,
   // The workers hand over their shards and answer the sends in flight.
   kDraining,
@@ -52,6 +54,12 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   TopologyCache& get_topology_cache() { return topology_cache_; }
   OutdatedReader& get_outdated_reader() { return outdated_reader_; }
   NodeState get_state() const { return state_.load(); }
+  // True in kAwaitingIncarnation and kServing.
+  bool is_running() const;
+  // It is kUnknownIncarnation only before kServing.
+  ClusterIncarnation get_incarnation() const { return incarnation_.load(); }
+  // Call it once the current topology is known to have the cluster's incarnation.
+  void accept_incarnation();
   // 0 until the node has left kStarting.
   uint64_t get_start_count() const { return start_count_.load(); }
   Duration get_uptime() const { return read_monotonic_clock() - start_time_; }
@@ -86,6 +94,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   // Returns false at the deadline.
   bool wait_until_drained(Time deadline);
   void wake_frontends();
+  void serve_if_ready();
   // Posts `batch` to the workers that it has something for, except the one at `sender_index`.
   void route_packets(const std::shared_ptr<PacketBatch>& batch, std::optional<uint16_t> sender_index);
 
@@ -124,7 +133,7 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   const ClusterConfig config_;
   const ServerOptions options_;
   const Topology topology_;
-  // Serializes update_peers, which may wait for the resolver.
+  // Serializes update_peers, which may wait for the resolver, and accept_incarnation.
   std::mutex peers_mutex_;
   // Guards `address_config_`, the last reloaded cluster file, with the ids of the topology.
   mutable std::mutex address_mutex_;
@@ -140,6 +149,9 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   QueuedResultLimit queued_result_limit_;
   TickClock tick_clock_;
   std::atomic<NodeState> state_ = NodeState::kStarting;
+  // A topology of version 0 is derived from the cluster file, so the peers may have another incarnation.
+  std::atomic<ClusterIncarnation> incarnation_ =
+      topology_.version == 0 ? kUnknownIncarnation : topology_.incarnation;
   NodeStart start_;
   NodeRecord record_;
   std::atomic<uint64_t> start_count_ = 0;

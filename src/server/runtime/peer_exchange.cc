@@ -133,6 +133,11 @@ uint64_t PeerExchange::get_trailing_clock() const {
   return cluster_clock_.get_trailing_clock(read_monotonic_clock());
 }
 
+bool PeerExchange::has_peer_with_derived_topology() const {
+  const std::lock_guard lock(sessions_mutex_);
+  return sessions_->has_peer_with_derived_topology();
+}
+
 std::vector<LinkState> PeerExchange::get_links() const {
   const std::lock_guard lock(sessions_mutex_);
   return links_;

@@ -69,6 +69,8 @@ class PeerExchange final : private SessionHost {
   bool is_time_unknown() const;
   // See ClusterClock::get_trailing_clock.
   uint64_t get_trailing_clock() const;
+  // See PeerSessions.
+  bool has_peer_with_derived_topology() const;
   // Both are indexed by NodeId.
   std::vector<LinkState> get_links() const;
   absl::Status reload_certificates(const TlsFiles& files) { return transport_->reload_certificates(files); }

@@ -43,6 +43,10 @@ absl::Status TopologyCache::adopt_topology(const Topology& topology) {
   const std::lock_guard adoption_lock(adoption_mutex_);
   const std::shared_ptr<const Topology> present = get_topology();
   if (topology.version <= present->version) return absl::OkStatus();
+  if (present->has_random_incarnation() && topology.incarnation != present->incarnation) {
+    return absl::FailedPreconditionError(
+        fmt::format("topology version {} is from another cluster with this id", topology.version));
+  }
   if (!topology.is_successor_of(*present)) {
     return absl::FailedPreconditionError(
         fmt::format("topology version {} contradicts this node's version {}, so only some nodes were "

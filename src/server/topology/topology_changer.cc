@@ -17,8 +17,11 @@ constexpr Duration kActivationTimeout = std::chrono::seconds(5);
 }  // namespace
 
 TopologyChanger::TopologyChanger(NodeRuntime& runtime) : runtime_(runtime) {
-  if (runtime_.get_topology().nodes[runtime_.get_options().node].membership == NodeMembership::kJoining)
-    activation_thread_ = std::jthread([this](const std::stop_token& token) { activate_node(token); });
+  activation_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    learn_incarnation(stop_token);
+    if (runtime_.get_topology().nodes[runtime_.get_options().node].membership == NodeMembership::kJoining)
+      activate_node(stop_token);
+  });
 }
 
 absl::Status TopologyChanger::change_topology(const TopologyUpdate::Change& change, Time deadline) {
@@ -56,7 +59,7 @@ absl::Status TopologyChanger::read_stored_topology(Time deadline) {
 }
 
 bool TopologyChanger::can_continue(Time deadline) const {
-  return runtime_.get_state() == NodeState::kServing && read_monotonic_clock() < deadline;
+  return runtime_.is_running() && read_monotonic_clock() < deadline;
 }
 
 std::optional<std::string> TopologyChanger::execute_transaction(const Transaction& transaction,
@@ -81,6 +84,20 @@ std::optional<std::string> TopologyChanger::execute_transaction(const Transactio
     }
   }
   return final_answer;
+}
+
+void TopologyChanger::learn_incarnation(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested() && runtime_.get_incarnation() == kUnknownIncarnation) {
+    if (runtime_.get_current_topology()->incarnation == kUnknownIncarnation) {
+      // Any update stores an incarnation if shard 0 has none.
+      read_stored_topology(read_monotonic_clock() + kActivationTimeout).IgnoreError();
+    } else if (runtime_.get_peer_exchange().has_peer_with_derived_topology()) {
+      // Any other peer sends its topology. This one is from a migration, and the cluster has stored none
+      // since.
+      runtime_.accept_incarnation();
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 void TopologyChanger::activate_node(const std::stop_token& stop_token) {

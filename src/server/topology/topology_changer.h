@@ -13,7 +13,8 @@ namespace tideline {
 
 class TopologyChanger {
  public:
-  // If the node is kJoining, a thread makes it kActive as soon as it reaches shard 0.
+  // A thread stores or learns the cluster's incarnation if the node lacks it, and makes a node that is
+  // kJoining kActive, as soon as it reaches shard 0.
   explicit TopologyChanger(NodeRuntime& runtime);
 
   // Returns once shard 0 has confirmed a topology with `change`, and this node has adopted it. After
@@ -27,6 +28,7 @@ class TopologyChanger {
   bool can_continue(Time deadline) const;
   // Returns the encoded final answer, or none if it has not arrived by `deadline`.
   std::optional<std::string> execute_transaction(const Transaction& transaction, Time deadline);
+  void learn_incarnation(const std::stop_token& stop_token);
   void activate_node(const std::stop_token& stop_token);
 
   NodeRuntime& runtime_;

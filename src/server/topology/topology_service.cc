@@ -143,14 +143,16 @@ class TopologyService final : public v1::TopologyAdmin::Service {
     if (!topology) return {grpc::StatusCode::INVALID_ARGUMENT, "this release cannot decode the topology"};
     if (caller && !topology->has_node(topology->find_node(caller->name)))
       return {grpc::StatusCode::PERMISSION_DENIED, fmt::format("the topology has no node {}", caller->name)};
-    status = make_grpc_status(check_added_nodes(*topology));
-    if (status.ok()) status = check_serving(runtime_);
+    if (!runtime_.get_current_topology()->has_random_incarnation())
+      status = make_grpc_status(check_added_nodes(*topology));
+    if (status.ok() && !runtime_.is_running()) status = check_serving(runtime_);
     return status.ok() ? make_grpc_status(adopt_offer(*topology, compute_deadline(*context))) : status;
   }
 
  private:
-  // An earlier cluster with the same id and cluster file has the same fingerprint, so its topology is a valid
-  // successor. Only the operator's cluster file shows that the added nodes belong to this cluster.
+  // An earlier cluster with the same id and cluster file has the same fingerprint, so without a random
+  // incarnation its topology is a valid successor. Only the operator's cluster file then shows that the added
+  // nodes belong to this cluster.
   absl::Status check_added_nodes(const Topology& offered) const {
     const std::shared_ptr<const Topology> present = runtime_.get_current_topology();
     for (const Topology::Node& node : offered.nodes) {
@@ -168,9 +170,11 @@ class TopologyService final : public v1::TopologyAdmin::Service {
   // Shard 0 is authoritative, so `offered` is adopted only if shard 0 has not answered by `deadline`.
   absl::Status adopt_offer(const Topology& offered, Time deadline) {
     absl::Status status = changer_.read_stored_topology(deadline);
-    if (absl::IsUnavailable(status)) return runtime_.get_topology_cache().adopt_topology(offered);
-    if (!status.ok()) return status;
     const std::shared_ptr<const Topology> stored = runtime_.get_current_topology();
+    // A node of a new cluster cannot tell that cluster's topology from an earlier one's.
+    if (absl::IsUnavailable(status) && stored->incarnation != kUnknownIncarnation)
+      return runtime_.get_topology_cache().adopt_topology(offered);
+    if (!status.ok()) return status;
     if (*stored == offered || stored->is_successor_of(offered)) return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format(
         "shard 0 stores topology version {}, so the offered version {} is from another cluster with this id",

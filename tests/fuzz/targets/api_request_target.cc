@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kShardCount = 4;
 
-TokenCodec make_token_codec() { return TokenCodec("fuzz"); }
+TokenCodec make_token_codec() { return {"fuzz", 1}; }
 
 bool run_api_request(std::string_view input) {
   TransactionParser parser(make_token_codec(), kShardCount);
