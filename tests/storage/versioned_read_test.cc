@@ -90,6 +90,7 @@ class VersionedReadTest : public ::testing::Test {
       total.integer_count += result.page.integer_count;
       total.non_integer_count += result.page.non_integer_count;
       total.next_cursor = result.page.next_cursor;
+      cursors_ += total.next_cursor;
     } while (!total.next_cursor.empty());
     return total;
   }
@@ -102,6 +103,8 @@ class VersionedReadTest : public ::testing::Test {
   EpochIndex checkpoint_index_ = 0;
   int64_t logged_balance_ = 0;
   size_t page_count_ = 0;
+  // The concatenation of all that read_pages has received.
+  std::string cursors_;
 };
 
 TEST_F(VersionedReadTest, ADeltaThatIsLoggedOutOfOrderAddsItsAmountAndNotItsResult) {
@@ -249,6 +252,30 @@ TEST_F(VersionedReadTest, ASumExceedsSixtyFourBitsAndSpansPages) {
   EXPECT_EQ(total.integer_count, kAccountCount);
   EXPECT_EQ(total.non_integer_count, 1U);
   EXPECT_GT(page_count_, 1U);
+}
+
+TEST_F(VersionedReadTest, ACursorNamesNoPartitionOutsideThePrefix) {
+  constexpr int kPartitionCount = 600;
+  for (int index = 0; index < kPartitionCount; ++index)
+    put_value(fmt::format("public/{}", index), "balance", Value::make_integer(1), 1);
+  // Many of these share the first bytes of their hash with a selected partition.
+  for (int index = 0; index < 20'000; ++index)
+    put_value(fmt::format("secret/{}", index), "balance", Value::make_integer(1), 1);
+  // A page reaches its limit of work within this partition.
+  for (int index = 0; index < 300'000; ++index)
+    put_value("secret/merchant", std::to_string(index), Value::make_integer(1), 1);
+  pin_clock(1, 1);
+  for (const PageContent content : {PageContent::kRows, PageContent::kPartitions}) {
+    EXPECT_EQ(read_pages(1, {.content = content, .partition_prefix = "public/"}).value().entries.size(),
+              read_pages(1, {.content = content, .partition_prefix = "public/", .max_bytes = SIZE_MAX})
+                  .value()
+                  .entries.size());
+  }
+  EXPECT_EQ(
+      read_pages(1, {.content = PageContent::kSum, .partition_prefix = "public/"}).value().integer_count,
+      kPartitionCount);
+  EXPECT_GT(page_count_, 1U);
+  EXPECT_EQ(cursors_.find("secret/"), std::string::npos);
 }
 
 TEST_F(VersionedReadTest, PinsLargerThanTheMemoryBudgetStayReadableAndNeverDelayAWrite) {

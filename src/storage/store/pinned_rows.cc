@@ -1,5 +1,7 @@
 #include "storage/store/pinned_rows.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "storage/io/processor_yield.h"
@@ -10,31 +12,48 @@ namespace {
 // Tens of milliseconds, which also amortizes the seek in each run. The unit is that of ScanBudget.
 constexpr size_t kMaxPageWork = size_t{1} << 18;
 constexpr size_t kRowsPerYield = 256;
+// The caller may have no grant for a partition outside its prefix, so a cursor has only this part of the hash
+// of such a partition.
+constexpr size_t kPublicKeyBytes = 2;
+// A page that cannot end yet skips the rest of a partition after this many rows.
+constexpr size_t kRowsPerSeek = 4096;
 
-// `rows` starts at the request's cursor. `horizons` may be null.
-Page fill_page(RowCursor& rows, const PageRequest& request, const Horizons* horizons) {
+// `open_rows` returns the rows from a key on, and invalidates its previous result. `horizons` may be null.
+Page fill_page(absl::FunctionRef<RowCursor*(std::string)> open_rows, const PageRequest& request,
+               const Horizons* horizons) {
   Page page;
+  RowCursor* rows = open_rows(std::string(request.cursor));
   // The prefix of the keys of the current partition, and whether the page needs no more of its rows.
   std::string key_prefix;
   std::string_view partition;
   bool is_partition_done = false;
-  for (size_t work = 0, row_count = 1; rows.advance_row(); ++row_count) {
-    const std::string_view key = rows.get_key();
-    if (key_prefix.empty() || !key.starts_with(key_prefix)) {
+  for (size_t work = 0, row_count = 1; rows->advance_row(); ++row_count) {
+    const std::string_view key = rows->get_key();
+    const std::string_view public_key = key.substr(0, kPublicKeyBytes);
+    const bool has_new_public_key = !key_prefix.starts_with(public_key);
+    if (has_new_public_key || !key.starts_with(key_prefix)) {
       key_prefix = get_partition_prefix(key);
       TIDELINE_CHECK(Decoder(std::string_view(key_prefix).substr(sizeof(uint32_t))).read(partition));
       is_partition_done = !partition.starts_with(request.partition_prefix);
     }
     if (work >= kMaxPageWork || page.is_full(request)) {
-      page.next_cursor = is_partition_done ? get_partition_end(key_prefix) : key;
-      break;
+      if (partition.starts_with(request.partition_prefix)) {
+        page.next_cursor = is_partition_done ? get_partition_end(key_prefix) : key;
+        break;
+      }
+      if (has_new_public_key) {
+        page.next_cursor = public_key;
+        break;
+      }
+      if (row_count % kRowsPerSeek == 0) rows = open_rows(get_partition_end(key_prefix));
+      continue;
     }
-    work += 1 + (key.size() + rows.get_value().size()) / ScanBudget::kBytesPerWorkUnit;
+    work += 1 + (key.size() + rows->get_value().size()) / ScanBudget::kBytesPerWorkUnit;
     if (row_count % kRowsPerYield == 0) yield_processor_periodically();
     PageRow row{partition, key.substr(key_prefix.size())};
-    if (is_partition_done || rows.is_tombstone() || !request.matches_row(row.partition, row.item)) continue;
+    if (is_partition_done || rows->is_tombstone() || !request.matches_row(row.partition, row.item)) continue;
     if (horizons != nullptr && horizons->has_item_expired(row.item)) continue;
-    row.value = decode_value(rows.get_value());
+    row.value = decode_value(rows->get_value());
     page.add_row(request.content, row);
     is_partition_done = request.content == PageContent::kPartitions || request.item.has_value();
   }
@@ -147,17 +166,19 @@ void PinnedRows::prepend_run(Family family, std::vector<TableInfo> infos) {
 Page PinnedRows::read_page(const PageRequest& request) {
   replace_buffers();
   std::unique_lock lock(mutex_);
-  const KeyRange range{std::string(request.cursor), "", false};
+  if (!has_buffers_) lock.unlock();
+  KeyRange range{"", "", false};
   CursorMemory memory;
-  CursorList cursors;
-  if (has_buffers_) {
-    cursors.push_back(make_buffer_cursor(range.begin, memory));
-  } else {
-    lock.unlock();
-  }
-  version_.append_visit_cursors(range, request.item, cursors);
-  MergeCursor rows(std::move(cursors), /*is_reverse=*/false);
-  return fill_page(rows, request, horizons_.get());
+  std::optional<MergeCursor> rows;
+  const auto open_rows = [&](std::string begin_key) -> RowCursor* {
+    rows.reset();
+    range.begin = std::move(begin_key);
+    CursorList cursors;
+    if (lock.owns_lock()) cursors.push_back(make_buffer_cursor(range.begin, memory));
+    version_.append_visit_cursors(range, request.item, cursors);
+    return &rows.emplace(std::move(cursors), /*is_reverse=*/false);
+  };
+  return fill_page(open_rows, request, horizons_.get());
 }
 
 PageRead::PageRead(std::shared_ptr<PinnedRows> pinned_rows, const PageRequest& borrowed_request)
