@@ -15,4 +15,4 @@ threshold in epochs would fail for large epochs. The expiry also bridges a hando
 
 A stop waits for a replica that is down too, because a restarted process is silent while it recovers its log. So stopping a
 cluster one node after another with SIGTERM takes up to 20 s more for each node but the first and the last. SIGINT skips the wait,
-and the local cluster uses it. There is no lock between nodes: two that get SIGTERM within one report's delay both stop.
+and the local cluster uses it. [Two nodes that get SIGTERM together](A13-two-stops-at-once.md) take turns.

@@ -808,6 +808,8 @@ void Worker::add_replica(ReplicaDisk disk) {
   state_->new_disks[shard] = std::move(disk);
 }
 
+void Worker::request_stop() { state_->restart_readiness.request_stop(); }
+
 void Worker::begin_shutdown() {
   state_->services.is_stopping = true;
   state_->schedule.activate_all_replicas();

@@ -78,6 +78,8 @@ class Worker {
   void request_digest(ShardId shard);
   // Asks the leaders of all shards to merge `settings` into their own. The request may be lost.
   void request_retention(const RetentionSettings& settings);
+  // See RestartReadiness::request_stop.
+  void request_stop();
   // Starts a planned stop: the worker hands over its shards and accepts no leadership.
   void begin_shutdown();
   // True when the worker has handed over every shard that it can, and has answered every send.

@@ -1,4 +1,6 @@
 // Whether a node has caught up, and whether its shards can spare it.
+#include <ranges>
+
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -23,7 +25,53 @@ class RestartReadinessScenario : public Scenario {
     }
     return true;
   }
+  // Acts like the server after SIGTERM, without its timeout.
+  void stop_when_allowed(NodeId node) {
+    get_node(node).request_stop();
+    schedule_task(1ms, [this, node] { poll_stop(node); });
+  }
+  void poll_stop(NodeId node) {
+    if (count_needed_replicas(node) == 0) return get_node(node).begin_shutdown();
+    schedule_task(50ms, [this, node] { poll_stop(node); });
+  }
 };
+
+TEST_F(RestartReadinessScenario, TwoNodesOfAShardStopOneAfterTheOther) {
+  for (const auto& [first, second] : {std::pair(kVirginia, kOregon), std::pair(kOregon, kVirginia)}) {
+    for (const Duration offset : {0ms, 30ms, 100ms, 200ms, 300ms}) {
+      wait_until([&] { return are_all_nodes_ready(); });
+      stop_when_allowed(first);
+      run_for(offset);
+      stop_when_allowed(second);
+      run_for(5s);
+      ASSERT_NE(get_node(first).is_running(), get_node(second).is_running());
+      const NodeId waiting_node = get_node(first).is_running() ? first : second;
+      get_node(waiting_node == first ? second : first).start_process();
+      wait_until([&] { return !get_node(waiting_node).is_running(); });
+      get_node(waiting_node).start_process();
+      heal_and_settle();
+    }
+  }
+}
+
+TEST_F(RestartReadinessScenario, StopJustAfterTheCrashOfAPeerWaits) {
+  wait_until([&] { return are_all_nodes_ready(); });
+  get_node(kVirginia).crash_process();
+  get_node(kOregon).request_stop();
+  for (int sample = 0; sample < 100; ++sample) {
+    run_for(20ms);
+    ASSERT_GT(count_needed_replicas(kOregon), 0);
+  }
+}
+
+TEST_F(RestartReadinessScenario, NodesDoNotWaitIfAllAreStoppedTogether) {
+  wait_until([&] { return are_all_nodes_ready(); });
+  for (NodeId node = 0; node < kSiteCount; ++node) stop_when_allowed(node);
+  wait_until([&] {
+    return std::ranges::none_of(std::views::iota(0, int{kSiteCount}),
+                                [&](NodeId node) { return get_node(node).is_running(); });
+  });
+}
 
 TEST_F(RestartReadinessScenario, NodesStayReadyUnderLoadAndDuringAHandover) {
   start_checked_load();

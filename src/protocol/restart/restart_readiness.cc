@@ -40,17 +40,24 @@ void RestartReadiness::send_reports(bool is_stopping, Outbox& outbox) const {
         all_copies.size() > kReplicaCount)
       peers.push_back(all_copies.back());
     for (const NodeId peer : peers) {
-      if (peer != node_ && topology_.has_node(peer))
-        reports[peer].replicas.push_back({shard, !is_stopping && now_ < state.caught_up_until});
+      if (peer == node_ || !topology_.has_node(peer)) continue;
+      const auto entry = state.peers.find(peer);
+      reports[peer].replicas.push_back({shard, !is_stopping && now_ < state.caught_up_until,
+                                        entry != state.peers.end() && entry->second.is_stop_requested});
     }
   }
-  for (const auto& [peer, report] : reports) outbox.send_to_all_workers(peer, report);
+  for (auto& [peer, report] : reports) {
+    report.is_stop_requested = is_stopping || stop_request_time_.has_value();
+    outbox.send_to_all_workers(peer, report);
+  }
 }
 
 void RestartReadiness::record_report(NodeId sender, const ReadinessReport& report) {
-  for (const auto& [shard, is_ready] : report.replicas) {
-    const auto entry = shards_.find(shard);
-    if (entry != shards_.end()) entry->second.peers[sender] = {is_ready, now_ + timeouts_.readiness_expiry};
+  for (const ReplicaReadiness& replica : report.replicas) {
+    const auto entry = shards_.find(replica.shard);
+    if (entry == shards_.end()) continue;
+    entry->second.peers[sender] = {replica.is_ready, report.is_stop_requested, replica.has_seen_stop_request,
+                                   now_ + timeouts_.readiness_expiry};
   }
 }
 
@@ -60,6 +67,14 @@ bool RestartReadiness::is_lagging(ShardId shard) const {
          (entry == shards_.end() || now_ >= entry->second.caught_up_until);
 }
 
+// Of two nodes with a request, the one with the lower id stops first. The acknowledgement shows that the peer
+// has not begun to stop before it knew of this node's request, and that it has not crashed before then.
+bool RestartReadiness::will_keep_serving(NodeId node, const PeerReplica& peer) const {
+  if (!peer.is_ready) return false;
+  if (!stop_request_time_ || topology_.cluster_version < kVersion6) return !peer.is_stop_requested;
+  return peer.has_seen_stop_request && (!peer.is_stop_requested || node > node_);
+}
+
 bool RestartReadiness::is_needed(ShardId shard) const {
   const auto entry = shards_.find(shard);
   if (entry == shards_.end()) return false;
@@ -67,12 +82,16 @@ bool RestartReadiness::is_needed(ShardId shard) const {
   if (std::ranges::count(members, node_) == 0) return false;
   size_t running_count = 0;
   size_t ready_count = 0;
+  // These may have exited since this node's request.
+  size_t stopping_count = 0;
   for (const auto& [node, peer] : entry->second.peers) {
-    if (now_ >= peer.expiry_time || std::ranges::count(members, node) == 0) continue;
+    if (std::ranges::count(members, node) == 0) continue;
+    stopping_count += peer.is_stop_requested && peer.expiry_time > stop_request_time_.value_or(Time::max());
+    if (now_ >= peer.expiry_time) continue;
     ++running_count;
-    ready_count += peer.is_ready ? 1 : 0;
+    ready_count += will_keep_serving(node, peer) ? 1 : 0;
   }
-  return running_count > 0 && ready_count < members.size() - 1;
+  return running_count > 0 && std::max(ready_count, stopping_count) < members.size() - 1;
 }
 
 }  // namespace tideline

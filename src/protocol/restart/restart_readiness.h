@@ -24,13 +24,16 @@ class RestartReadiness {
   // Call it for each of the worker's replicas at every heartbeat, and then call send_reports.
   void update_replica(const ReplicaStatus& status);
   void remove_replica(ShardId shard) { shards_.erase(shard); }
+  // Announces that the node will stop once no shard needs it.
+  void request_stop() { stop_request_time_ = stop_request_time_.value_or(now_); }
   void send_reports(bool is_stopping, Outbox& outbox) const;
   void record_report(NodeId sender, const ReadinessReport& report);
 
   // `shard` belongs to this worker in both. The first is true if this node has a slot's copy, and its replica
   // is behind or does not exist yet.
   bool is_lagging(ShardId shard) const;
-  // True if another member of `shard` runs, but not all others are ready.
+  // True if another member of `shard` runs, but not all others are ready, unless all members are being
+  // stopped.
   bool is_needed(ShardId shard) const;
 
  private:
@@ -42,6 +45,8 @@ class RestartReadiness {
   };
   struct PeerReplica {
     bool is_ready = false;
+    bool is_stop_requested = false;
+    bool has_seen_stop_request = false;
     Time expiry_time = Time::min();
   };
   struct ShardState {
@@ -52,6 +57,8 @@ class RestartReadiness {
 
   // Returns the nodes of which the shard can spare one.
   std::vector<NodeId> list_members(ShardId shard) const;
+  // True if the replica `peer` on `node` will go on serving if this node stops now.
+  bool will_keep_serving(NodeId node, const PeerReplica& peer) const;
 
   const Topology& topology_;
   const NodeId node_;
@@ -59,6 +66,7 @@ class RestartReadiness {
   const ClusterView& cluster_view_;
   const Time& now_;
   std::map<ShardId, ShardState> shards_;
+  std::optional<Time> stop_request_time_;
 };
 
 }  // namespace tideline

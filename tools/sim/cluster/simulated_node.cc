@@ -99,6 +99,10 @@ void SimulatedNode::cut_power(UnsyncedWrites unsynced_writes) {
   machine_->witness.reset();
 }
 
+void SimulatedNode::request_stop() {
+  for (SimulatedWorker& worker : machine_->process->get_workers()) worker.post_input(&Worker::request_stop);
+}
+
 void SimulatedNode::begin_shutdown() {
   if (!has_workers()) return crash_process();
   if (std::exchange(is_shutting_down_, true)) return;

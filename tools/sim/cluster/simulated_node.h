@@ -34,6 +34,8 @@ class SimulatedNode {
   void forget_clock_offset() { machine_->witness.value().clock_offset = {}; }
   // Crashes the whole machine, which loses its local witness.
   void cut_power(UnsyncedWrites unsynced_writes = UnsyncedWrites::kDrop);
+  // See Worker::request_stop. The node keeps running.
+  void request_stop();
   // Starts a planned stop. The process exits once its workers are drained.
   void begin_shutdown();
   // Freezes the process. Frames and sends queue up until it resumes. A crash ends the pause.
