@@ -9,6 +9,7 @@ have the same id, fingerprint and tokens. `init` and `restore` run on each node 
 
 `init` writes "unknown". Every such node runs an empty update of the stored topology, and the first that commits stores a random **incarnation** of 32 bits. A node refuses clients until it knows the value.
 A cluster that an earlier release has created keeps 0, and the tokens of format 1, for good. So each life has exactly one token prefix.
+An archive records the value as a trailing field of its object `cluster`, so that another life neither writes to it nor restores it to its own token.
 
 | Option | Why not |
 |---|---|

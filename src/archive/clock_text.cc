@@ -9,7 +9,6 @@
 
 #include "archive/archive_error.h"
 #include "base/throw_on_error.h"
-#include "model/token.h"
 
 namespace tideline::archive {
 
@@ -18,11 +17,9 @@ std::string format_clock(uint64_t clock) {
                           absl::UTCTimeZone());
 }
 
-uint64_t parse_instant(const std::string& text, std::string_view cluster_id) {
-  if (text.size() == 2 * sizeof(Token) && std::ranges::all_of(text, absl::ascii_isxdigit)) {
-    const std::string token = absl::HexStringToBytes(text);
-    return get_value_or_throw(TokenCodec(cluster_id, get_token_incarnation(token)).decode_token(token));
-  }
+uint64_t parse_instant(const std::string& text, const TokenCodec& token_codec) {
+  if (text.size() == 2 * sizeof(Token) && std::ranges::all_of(text, absl::ascii_isxdigit))
+    return get_value_or_throw(token_codec.decode_token(absl::HexStringToBytes(text)));
   absl::Time time;
   // RFC 3339 permits a space between the date and the time.
   if (!absl::ParseTime(absl::RFC3339_full, absl::StrReplaceAll(text, {{" ", "T"}}), &time, nullptr) ||

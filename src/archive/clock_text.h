@@ -5,11 +5,13 @@
 #include <string>
 #include <string_view>
 
+#include "model/token.h"
+
 namespace tideline::archive {
 
 // Returns RFC 3339 in UTC, with all six decimals.
 std::string format_clock(uint64_t clock);
-// Accepts an RFC 3339 time, or a token of the cluster `cluster_id` in hexadecimal.
-uint64_t parse_instant(const std::string& text, std::string_view cluster_id);
+// Accepts an RFC 3339 time, or a token of `token_codec` in hexadecimal.
+uint64_t parse_instant(const std::string& text, const TokenCodec& token_codec = {"", kLegacyIncarnation});
 
 }  // namespace tideline::archive

@@ -52,7 +52,8 @@ ConnectionTarget resolve_cluster(const ConnectionFlags& flags) {
 archive::Archive::ShardMapSource make_shard_map_source(const archive::ReplicaClient& client) {
   return [&client]() -> std::optional<archive::ShardMap> {
     const std::shared_ptr<const ClusterConfig> config = client.get_config();
-    if (!config->stored_topology) return std::nullopt;
+    if (!config->stored_topology || config->stored_topology->incarnation == kUnknownIncarnation)
+      return std::nullopt;
     return archive::ShardMap::from_topology(*config->stored_topology);
   };
 }

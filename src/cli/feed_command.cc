@@ -36,7 +36,7 @@ struct FeedFlags {
 
 std::string parse_position(const std::string& text, const client::ClientOptions& client_options) {
   if (const std::optional<std::string> cursor = parse_cursor(text)) return *cursor;
-  const uint64_t clock = archive::parse_instant(text, client_options.cluster_id);
+  const uint64_t clock = archive::parse_instant(text);
   const Token token = fetch_token_codec(client_options).encode_token(clock);
   return {token.data(), token.size()};
 }

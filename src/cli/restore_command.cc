@@ -50,7 +50,8 @@ void run_restore(const RestoreFlags& flags) {
   const archive::Archive archive(flags.archive.resolve_location());
   const auto catalog = archive::Catalog::from_archive(archive);
   const std::optional<uint64_t> id_clock = archive::parse_cluster_id_clock(config ? config->cluster_id : "");
-  const uint64_t clock = flags.instant ? archive::parse_instant(*flags.instant, archive.get_cluster_id())
+  const TokenCodec token_codec(archive.get_cluster_id(), archive.get_shard_map().incarnation);
+  const uint64_t clock = flags.instant ? archive::parse_instant(*flags.instant, token_codec)
                          : id_clock    ? *id_clock
                                        : select_default_clock(archive, catalog);
 

@@ -162,7 +162,7 @@ void run_set(const RetentionFlags& flags) {
       flags.current_time.empty())
     throw std::runtime_error("pass at least one of --request-ids, --results, --history and --current-time");
   const uint64_t confirmed_clock =
-      flags.current_time.empty() ? 0 : archive::parse_instant(flags.current_time, "");
+      flags.current_time.empty() ? 0 : archive::parse_instant(flags.current_time);
   const RetentionClient client = make_retention_client(flags.connection);
   const ClusterRetention current = client.fetch_retention(flags.timeout);
   // The shards would trust a later jump of the clocks up to that time.

@@ -13,4 +13,8 @@ constexpr ClusterIncarnation kLegacyIncarnation = 0;
 // Stands for a value that shard 0 has yet to store, or that a process has yet to learn.
 constexpr ClusterIncarnation kUnknownIncarnation = UINT32_MAX;
 
+constexpr bool is_random_incarnation(ClusterIncarnation incarnation) {
+  return incarnation != kLegacyIncarnation && incarnation != kUnknownIncarnation;
+}
+
 }  // namespace tideline

@@ -151,9 +151,7 @@ struct Topology {
   // Returns a hash of what peers and stored data must agree on: the node ids, the placement of replicas and
   // the mapping of partitions in the first version. All versions of a topology have the same.
   uint64_t compute_fingerprint() const;
-  bool has_random_incarnation() const {
-    return incarnation != kLegacyIncarnation && incarnation != kUnknownIncarnation;
-  }
+  bool has_random_incarnation() const { return is_random_incarnation(incarnation); }
   // True if this can be a later version of `earlier`: it keeps its fingerprint, a random incarnation, and all
   // of its ids.
   bool is_successor_of(const Topology& earlier) const;

@@ -120,6 +120,7 @@ def test_two_restores_of_one_instant_get_different_ids(history, tmp_path):
 def test_second_restore_with_one_id_refuses_the_tokens_and_cursors_of_the_first(history, tmp_path):
     with run_restored_cluster(tmp_path, history[0]) as cluster:
         token = cluster.run_command("put", "tokyo/a", "name", "A", "--print-token", "--timeout=120").strip()
+        cluster.run_command("backup", "--to", tmp_path / "first")
         cluster.run_command("cluster", "down", "--force")
         shutil.copytree(cluster.directory, tmp_path / "files", ignore=shutil.ignore_patterns("data"))
     config = (tmp_path / "files").rename(cluster.directory) / "cluster.toml"
@@ -129,6 +130,10 @@ def test_second_restore_with_one_id_refuses_the_tokens_and_cursors_of_the_first(
             command = [PROGRAM, *arguments.split(), token, "--dir", cluster.directory, "--timeout=120"]
             process = subprocess.run(command, capture_output=True, text=True)
             assert process.returncode != 0 and "another cluster with the same cluster_id" in process.stderr
+        error = cluster.run_command("backup", "--to", tmp_path / "first", expected_status=1)
+        assert "another cluster with the same id" in error
+    arguments = ["restore", "--from", tmp_path / "second", "--at", token, "--dir", tmp_path / "third"]
+    assert "another cluster with the same cluster_id" in run_tideline(*arguments, expected_status=1)
 
 
 @pytest.mark.parametrize("shard_count", [10, 7])

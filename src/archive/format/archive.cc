@@ -65,9 +65,13 @@ void Archive::open_archive() const {
     });
   }
   const std::optional<ShardMap> shard_map = find_shard_map_();
-  if (shard_map && shard_map != shard_map_)
+  if (shard_map && !shard_map->has_same_shards(shard_map_))
     throw_error<ForeignArchiveError>("{} belongs to a cluster with the same id, but other shards or prefixes",
                                      location_.url);
+  if (shard_map && shard_map->incarnation != kUnknownIncarnation &&
+      shard_map->incarnation != shard_map_.incarnation)
+    throw_error<ForeignArchiveError>(
+        "{} belongs to another cluster with the same id; each cluster needs its own", location_.url);
   if (shard_map) is_verified_ = true;
 }
 

@@ -24,6 +24,7 @@ std::array<uint64_t, 5> extract_numbers(const std::string& name) {
 
 ShardMap ShardMap::from_topology(const Topology& topology) {
   ShardMap map{static_cast<uint16_t>(topology.get_bucket_count())};
+  map.incarnation = topology.version == 0 ? kUnknownIncarnation : topology.incarnation;
   for (const Topology::Route& route : topology.routes) map.routes.push_back({route.prefix, route.shards});
   return map;
 }

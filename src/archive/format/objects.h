@@ -42,9 +42,16 @@ struct ShardMap {
   // Without the children of splits.
   uint16_t shard_count = 0;
   std::vector<Route> routes;
+  // It is kUnknownIncarnation if the topology is derived from a cluster file.
+  ClusterIncarnation incarnation = kLegacyIncarnation;
 
-  bool operator==(const ShardMap&) const = default;
-  TIDELINE_FIELDS(shard_count, routes)
+  bool has_same_shards(const ShardMap& other) const {
+    return shard_count == other.shard_count && routes == other.routes;
+  }
+  void visit_fields(auto& visit) {
+    visit(shard_count, routes);
+    if (visit.has_trailing_field(is_random_incarnation(incarnation))) visit(incarnation);
+  }
 };
 
 // Names consecutive epochs of one shard. Names are ordered by last_index.

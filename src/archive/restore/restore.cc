@@ -62,7 +62,7 @@ class Restore {
         cluster_id_(config.cluster_id),
         sources_(catalog.select_bases(clock)),
         topology_(config.make_topology()),
-        has_same_map_(archive.get_shard_map() == ShardMap::from_topology(topology_)),
+        has_same_map_(archive.get_shard_map().has_same_shards(ShardMap::from_topology(topology_))),
         // Replicas with different term ids would refuse each other.
         term_id_(static_cast<TermId>(hash_bytes(config.cluster_id, clock)) | 1),
         nodes_(std::move(nodes)),
