@@ -18,13 +18,13 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 }  // namespace
 
 TokenCodec fetch_token_codec(const client::ClientOptions& options) {
-  const auto credentials = client::make_channel_settings(options.tls).credentials;
+  client::ChannelSettings settings = client::make_channel_settings(options.tls);
   const Time deadline = read_monotonic_clock() + options.timeout;
   for (std::string cause;; std::this_thread::sleep_for(kRetryDelay)) {
     for (const std::string& endpoint : options.endpoints) {
       v1::ClusterDescription description;
       const grpc::Status status =
-          call_method(create_admin_channel(endpoint, credentials), &v1::Tideline::Stub::Describe,
+          call_method(client::open_channel({endpoint}, settings), &v1::Tideline::Stub::Describe,
                       v1::DescribeRequest(), description, kCallTimeout);
       if (!status.ok()) {
         cause = fmt::format("{}: {}", endpoint, describe_failure(status));

@@ -231,7 +231,9 @@ void TopologyClient::set_permitted_sites(const std::map<std::string, std::vector
 
 bool TopologyClient::finalize_upgrade(Duration timeout) {
   const ClusterVersion previous_version = fetch_topology().cluster_version;
-  ClusterVersion version = previous_version;
+  // Without a node of this command's release, the nodes must refuse the request too.
+  ClusterVersion version =
+      std::max<ClusterVersion>(previous_version, std::min<int>(previous_version + 1, kNewestClusterVersion));
   for (const auto& [address, report] : poll_nodes())
     version = std::max(version, report.newest_cluster_version);
   if (version > previous_version) wait_for_outdated_readers(std::min(timeout, kOutdatedReaderTimeout));

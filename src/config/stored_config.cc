@@ -88,6 +88,13 @@ std::string find_peer_address(const ClusterConfig& config, NodeId sender, const 
   return id == kNoNode ? node.peer_address : config.get_peer_address(sender, id).to_string();
 }
 
+void update_addresses(const ClusterConfig& config, Topology::Node& node) {
+  const NodeId id = find_listed_node(config, node.name);
+  if (id == kNoNode) return;
+  node.peer_address = config.nodes[id].peer.advertised.to_string();
+  node.client_address = config.nodes[id].client.advertised.to_string();
+}
+
 std::string find_topology_conflict(const ClusterConfig& config, const Topology& topology) {
   if (std::cmp_not_equal(config.shard_count, topology.get_bucket_count()))
     return fmt::format("shard_count is {}, not {}", topology.get_bucket_count(), config.shard_count);

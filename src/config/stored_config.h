@@ -20,5 +20,7 @@ std::string find_topology_conflict(const ClusterConfig& config, const Topology& 
 std::string find_client_address(const ClusterConfig& config, const Topology::Node& node);
 // `sender` is an id of `config`.
 std::string find_peer_address(const ClusterConfig& config, NodeId sender, const Topology::Node& node);
+// Replaces the addresses of `node` with those of its entry in `config`, if that has one.
+void update_addresses(const ClusterConfig& config, Topology::Node& node);
 
 }  // namespace tideline

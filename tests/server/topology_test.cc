@@ -285,6 +285,29 @@ TEST_F(TopologyTest, ReloadAppliesTheNewAddressesOfAPeer) {
   EXPECT_EQ(describe_cluster(1).nodes(0).client_address(), config.nodes[0].client.advertised.to_string());
 }
 
+TEST_F(TopologyTest, AddedNodeMayUseTheFormerAddressOfAMember) {
+  cluster_.start_all_nodes();
+  ClusterConfig& config = cluster_.get_config();
+  const std::string former_address = config.nodes[2].client.advertised.to_string();
+  const NodeRegistration node{"new-1", "new", "127.0.0.1:1", former_address};
+  EXPECT_THAT([&] { client_.add_node(node, kTestTimeout); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to node c-1")));
+  cluster_.stop_node(2);
+  assign_free_ports(config, config.nodes[2]);
+  for (const NodeId peer : {0, 1}) throw_on_error(cluster_.get_server(peer).reload_addresses(config));
+  client_.add_node(node, kTestTimeout);
+  EXPECT_EQ(client_.get_topology().nodes[2].client_address, config.nodes[2].client.advertised.to_string());
+}
+
+TEST_F(TopologyTest, UpgradeIsNotFinalizedWhileAllNodesRunThePreviousRelease) {
+  cluster_.initialize_nodes({.newest = kVersion5});
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node)
+    cluster_.start_node(node, {.newest = kVersion5});
+  cluster_.start_all_nodes();
+  EXPECT_THAT([&] { client_.finalize_upgrade(kTestTimeout); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("upgrade it first")));
+}
+
 TEST(TopologyCacheDeathTest, FailedSaveEndsTheProcess) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const Topology first{.sites = {{"a"}}, .nodes = {{"a-1"}}, .shards = {{}}, .version = 1};

@@ -305,6 +305,11 @@ std::string NodeRuntime::get_client_address(const Topology::Node& node) const {
   return find_client_address(address_config_, node);
 }
 
+ClusterConfig NodeRuntime::get_address_config() const {
+  const std::lock_guard lock(address_mutex_);
+  return address_config_;
+}
+
 void NodeRuntime::update_peers() {
   const std::lock_guard peers_lock(peers_mutex_);
   const std::shared_ptr<const Topology> topology = get_current_topology();

@@ -89,6 +89,8 @@ class NodeRuntime final : private WorkerOutputSink, private PeerListener, privat
   AccessRules get_access_rules() const;
   // Returns the address of the last reloaded cluster file, or else the stored one.
   std::string get_client_address(const Topology::Node& node) const;
+  // Returns the last reloaded cluster file.
+  ClusterConfig get_address_config() const;
 
  private:
   // Returns false at the deadline.

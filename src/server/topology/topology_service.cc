@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "config/stored_config.h"
 #include "model/placement_change.h"
 #include "model/shard_split.h"
 #include "model/topology_change.h"
@@ -37,7 +38,7 @@ Time compute_deadline(const grpc::ServerContext& context) {
   return read_monotonic_clock() + std::min(kMaxChangeTime, remaining_time / 4 * 3);
 }
 
-absl::Status add_node(Topology& topology, const Request::NewNode& node) {
+absl::Status add_node(Topology& topology, const Request::NewNode& node, const ClusterConfig& address_config) {
   for (const std::string& name : {node.name(), node.site()}) {
     if (const std::string error = find_name_error(name.substr(0, kMaxAddressBytes)); !error.empty())
       return absl::InvalidArgumentError(error);
@@ -47,6 +48,11 @@ absl::Status add_node(Topology& topology, const Request::NewNode& node) {
     if (!address || address->is_wildcard() || address->to_string() != text || text.size() > kMaxAddressBytes)
       return absl::InvalidArgumentError(
           fmt::format("{:?} is not a reachable HOST:PORT", text.substr(0, kMaxAddressBytes)));
+    // A machine that was replaced at a new address has left its stored one free.
+    for (Topology::Node& member : topology.nodes) {
+      if (text == member.peer_address || text == member.client_address)
+        update_addresses(address_config, member);
+    }
   }
   return register_node(
       topology, {node.name(), node.site(), node.peer_address(), node.client_address(), node.is_dedicated()});
@@ -211,7 +217,7 @@ class TopologyService final : public v1::TopologyAdmin::Service {
   absl::Status apply_change(const Request& request, Topology& topology) const {
     switch (request.change_case()) {
       case Request::kAddNode:
-        return add_node(topology, request.add_node());
+        return add_node(topology, request.add_node(), runtime_.get_address_config());
       case Request::kMoveReplica: {
         const Request::ReplicaMove& move = request.move_replica();
         return move_replica(topology,
