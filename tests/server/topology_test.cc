@@ -250,7 +250,9 @@ TEST_F(TopologyTest, TokenOfAnEarlierClusterWithTheSameIdIsRefused) {
   for (const ClusterVersion version : {kVersion5, kVersion6, kVersion6}) {
     cluster_.initialize_nodes({.newest = version});
     cluster_.start_all_nodes();
-    if (!token.empty()) EXPECT_THAT(write_with_token(token).error_message(), HasSubstr("same cluster_id"));
+    if (!token.empty()) {
+      EXPECT_THAT(write_with_token(token).error_message(), HasSubstr("same cluster_id"));
+    }
     token = execute_transaction(cluster_.connect_to_node(0), make_get("a/1")).token();
     TopologyClient(cluster_.get_config(), make_admin_credentials({}, "")).finalize_upgrade(kTestTimeout);
     EXPECT_EQ(write_with_token(token).outcome(), v1::COMMITTED);
