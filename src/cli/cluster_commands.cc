@@ -1,6 +1,7 @@
 // `tideline cluster up`, `down`, `add-node` and `fault`.
 #include <fmt/core.h>
 
+#include "admin/topology_client.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
 #include "cli/local_cluster_flags.h"
@@ -54,7 +55,7 @@ void run_up(const std::string& path, const LocalClusterOptions& options,
   if (archive_flags) {
     // An archive that this refuses must not replace the configured one.
     const archive::Archive archive(archive_flags->resolve_location(), cluster->get_config().cluster_id,
-                                   cluster->get_topology());
+                                   fetch_cluster_config(cluster->get_config()).make_topology());
     configure_archivers(directory, archiver_flags);
   }
   start_archivers(directory, cluster->get_config());

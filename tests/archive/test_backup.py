@@ -122,7 +122,8 @@ def test_second_restore_with_one_id_refuses_the_tokens_and_cursors_of_the_first(
         token = cluster.run_command("put", "tokyo/a", "name", "A", "--print-token", "--timeout=120").strip()
         cluster.run_command("backup", "--to", tmp_path / "first")
         cluster.run_command("cluster", "down", "--force")
-        shutil.copytree(cluster.directory, tmp_path / "files", ignore=shutil.ignore_patterns("data"))
+        ignored_files = shutil.ignore_patterns("data", "*.sock")
+        shutil.copytree(cluster.directory, tmp_path / "files", ignore=ignored_files)
     config = (tmp_path / "files").rename(cluster.directory) / "cluster.toml"
     run_tideline("restore", "--from", history[0], "--config", config, *(f"--node={site}-1" for site in SITES))
     with run_cluster(tmp_path, "--archive", tmp_path / "second", *CLUSTER_OPTIONS) as cluster:

@@ -294,8 +294,8 @@ TEST_F(TopologyTest, AddedNodeMayUseTheFormerAddressOfAMember) {
   const NodeRegistration node{"new-1", "new", "127.0.0.1:1", former_address};
   EXPECT_THAT([&] { client_.add_node(node, kTestTimeout); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to node c-1")));
+  config.nodes[2].client.advertised = parse_address("127.0.0.1:2").value();
   cluster_.stop_node(2);
-  assign_free_ports(config, config.nodes[2]);
   for (const NodeId peer : {0, 1}) throw_on_error(cluster_.get_server(peer).reload_addresses(config));
   client_.add_node(node, kTestTimeout);
   EXPECT_EQ(client_.get_topology().nodes[2].client_address, config.nodes[2].client.advertised.to_string());
