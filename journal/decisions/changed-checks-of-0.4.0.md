@@ -53,7 +53,7 @@ conditions, workload and bound.
 A second reader (a model) accepted that, and noted that fairness during a change of voters is untested. It judged three other changes looser than what they replaced, each after a change of the product:
 
 - The feed's test of its timeout: each silent archiver can now add 5 s.
-- `NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone` now reloads the cluster file. Recovery with an outdated file is lost, and has no expected failure.
+- `NodeThatMissedAnAdditionLearnsOfItFromTheNewNodeAlone` reloaded the cluster file for a while. With the incarnation, it has its original form again.
 - `PurgeLeavesNoNameOfAPlainItemAndStillProtectsIt` expects four bytes instead of one, so a short name survives whole.
 
 ## `LocalClusterTest.RecoversFromEachDiskFault`
