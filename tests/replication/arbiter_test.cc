@@ -177,6 +177,22 @@ TEST_F(ArbiterDelay, ContinuesAcrossAChangeOfLeader) {
   move_leader(kVirginia, kVirginia);
 }
 
+using HungDisk = Scenario;
+
+TEST_F(HungDisk, CostsACopyItsVoteUntilItSyncsAgain) {
+  get_node(kFrankfurt).set_disk_stalled(true);
+  run_for(8s);
+  EXPECT_THAT(get_leader_status(kVirginia).placement.voters, testing::Contains(kFrankfurt));
+  run_for(5s);
+  get_node(kOregon).cut_power();
+  get_node(kOregon).start_process();
+  run_for(5s);
+  EXPECT_EQ(await_answer(submit_transaction(kVirginia, {make_add(virginia_wallet_, 1)})), "committed");
+  get_node(kFrankfurt).set_disk_stalled(false);
+  run_for(3s);
+  EXPECT_THAT(get_leader_status(kVirginia).placement.voters, testing::Contains(kFrankfurt));
+}
+
 // The parameters are the node that is down, and the one that reboots.
 class RebootBesideOutage : public Scenario, public testing::WithParamInterface<std::tuple<int, int>> {
  protected:

@@ -30,6 +30,8 @@ VoterProgress& LeaderQuorum::record_contact(NodeId node, const ReplicaIdentity& 
 
 void LeaderQuorum::handle_follower_status(NodeId sender, const FollowerStatus& status) {
   VoterProgress& voter = record_contact(sender, status.identity);
+  placement_.record_log_state(
+      sender, status.synced_index < status.match_index && status.synced_index <= voter.stored_index);
   if (status.synced_index <= replica_.log.get_last_index())
     voter.stored_index = std::max(voter.stored_index, status.synced_index);
 }

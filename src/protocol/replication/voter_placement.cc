@@ -9,6 +9,8 @@ namespace {
 
 // The best candidate may be reachable and still not answer, as when its disk is stalled.
 constexpr size_t kMaxCandidateCount = 3;
+// A busy disk stalls for seconds, so a log counts as hung only after this many arbiter delays.
+constexpr int kHungLogDelayFactor = 5;
 
 // A membership can name an arbiter that has joined in a later topology than this node has.
 bool is_reachable(const ReplicationContext& context, NodeId node) {
@@ -27,12 +29,24 @@ Time VoterPlacement::get_last_contact(NodeId node) const {
   return entry == contact_times_.end() ? Time::min() : entry->second;
 }
 
+void VoterPlacement::record_log_state(NodeId node, bool is_stalled) {
+  is_stalled ? void(stall_start_times_.try_emplace(node, context_.clock.now))
+             : void(stall_start_times_.erase(node));
+}
+
+bool VoterPlacement::has_hung_log(NodeId node) const {
+  const auto entry = stall_start_times_.find(node);
+  return entry != stall_start_times_.end() &&
+         context_.clock.now - entry->second >= kHungLogDelayFactor * context_.options.arbiter_delay;
+}
+
 bool VoterPlacement::has_recent_contact(NodeId node) const {
-  return is_reachable(context_, node) &&
+  return is_reachable(context_, node) && !has_hung_log(node) &&
          get_last_contact(node) > context_.clock.now - context_.options.election_timeout;
 }
 
 bool VoterPlacement::is_absent(NodeId node) const {
+  if (has_hung_log(node)) return true;
   const Duration delay = context_.options.arbiter_delay;
   // An absence that began in an earlier term counts too. PeerHealth lacks the nodes of later topologies.
   return !is_reachable(context_, node) && get_last_contact(node) <= context_.clock.now - delay &&

@@ -19,6 +19,9 @@ class VoterPlacement {
 
   // Call it at every heartbeat. Returns the nodes without a copy that the leader must ask for a reply.
   std::vector<NodeId> update_placement(const Membership& membership);
+  // Call it for each status of a follower. `is_stalled` is true if it has unsynced epochs, and has synced none
+  // since its last status.
+  void record_log_state(NodeId node, bool is_stalled);
   // `learner` could take a slot now, unless an arbiter is at its site. That arbiter then has to give way.
   void record_ready_learner(NodeId learner) { ready_learner_ = learner; }
   // The copies have changed, so the last choice may put two voters at one site.
@@ -40,6 +43,8 @@ class VoterPlacement {
 
   Time get_last_contact(NodeId node) const;
   bool has_recent_contact(NodeId node) const;
+  // Such a copy could not sync a vote either.
+  bool has_hung_log(NodeId node) const;
   bool is_absent(NodeId node) const;
   // True if the learner can take no slot while `arbiter` holds `slot`, because voters need different sites.
   bool conflicts_with_learner(const Membership& membership, VoterSlot slot, NodeId arbiter) const;
@@ -51,6 +56,7 @@ class VoterPlacement {
   const ShardId shard_;
   const std::map<NodeId, Time>& contact_times_;
   const Time term_start_;
+  std::map<NodeId, Time> stall_start_times_;
   std::optional<Replacement> replacement_;
   NodeId ready_learner_ = kNoNode;
 };
