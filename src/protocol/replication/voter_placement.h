@@ -19,8 +19,8 @@ class VoterPlacement {
 
   // Call it at every heartbeat. Returns the nodes without a copy that the leader must ask for a reply.
   std::vector<NodeId> update_placement(const Membership& membership);
-  // Call it for each status of a follower. `is_stalled` is true if it has unsynced epochs, and has synced none
-  // since its last status.
+  // Call it for each status of a follower. `is_stalled` is true if it has unsynced epochs, and has synced
+  // none since its last status.
   void record_log_state(NodeId node, bool is_stalled);
   // `learner` could take a slot now, unless an arbiter is at its site. That arbiter then has to give way.
   void record_ready_learner(NodeId learner) { ready_learner_ = learner; }
