@@ -287,9 +287,9 @@ TEST(BatchBuilderTest, ThePartitionMaskHidesNoChangeFromItsConsumer) {
       request.set_consumer_index(index);
       request.set_consumer_count(consumer_count);
       int transaction_count = 0;
-      BatchBuilder(request, nullptr, TokenCodec("cluster"), 0, UINT64_MAX, [&](const v1::FeedBatch& batch) {
-        transaction_count += batch.transactions_size();
-      }).add_step(step, /*is_ordered=*/true);
+      BatchBuilder(request, nullptr, TokenCodec("cluster", 1), 0, UINT64_MAX,
+                   [&](const v1::FeedBatch& batch) { transaction_count += batch.transactions_size(); })
+          .add_step(step, /*is_ordered=*/true);
       ASSERT_EQ(transaction_count, 2) << index << " of " << consumer_count;
     }
   }
