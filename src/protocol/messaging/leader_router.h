@@ -15,6 +15,10 @@ namespace tideline {
 
 class LeaderRouter {
  public:
+  // Each held Submit takes a slot in its client's stream. So once a shard has outlasted the hold, further
+  // ones are aborted at once, and their clients wait instead.
+  static constexpr size_t kMaxHeldCountAfterTimeout = 256;
+
   // `now` is the worker's current time.
   LeaderRouter(NodeId node, const ClusterView& cluster_view, Outbox& outbox, const Time& now,
                const ProtocolOptions& options)
@@ -55,7 +59,13 @@ class LeaderRouter {
     Time deadline;
   };
 
-  using Queue = std::deque<HeldMessage>;
+  struct Queue {
+    std::deque<HeldMessage> messages;
+    // A message has expired, and the shard has been unavailable since.
+    bool has_timed_out = false;
+
+    bool is_idle() const { return messages.empty() && !has_timed_out; }
+  };
   // The messages that wait for one shard.
   struct ShardQueues {
     Queue for_leader;
@@ -66,7 +76,7 @@ class LeaderRouter {
   void queue_message(Queue& queue, const Envelope& envelope, std::string fields);
   void release_queue(Queue& queue, bool can_proceed);
   // A discarded Submit is reported as aborted. The commit protocol recovers from the loss of other messages.
-  void discard_message(const HeldMessage& message, Cause cause);
+  void discard_message(const HeldMessage& message, Cause cause, Duration retry_after = Duration(0));
 
   const NodeId node_;
   const ClusterView& cluster_view_;

@@ -302,7 +302,8 @@ void Dispatcher::route_answer(uint32_t slot, const Answer& answer, Time now) {
     return return_answer(slot, answer, now);
   if (try_schedule_resend(slot, answer, now)) return;
   Answer delayed_answer = answer;
-  delayed_answer.retry_after_ms = resend_schedule_.draw_retry_after_ms(answer.verdict.cause, now);
+  delayed_answer.retry_after_ms =
+      std::max(answer.retry_after_ms, resend_schedule_.draw_retry_after_ms(answer.verdict.cause, now));
   return_answer(slot, delayed_answer, now);
 }
 
