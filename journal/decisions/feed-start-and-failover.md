@@ -16,12 +16,15 @@ The last two options were built.
 | A node sends the cluster's time, and the library subtracts the call's age at its arrival (chosen) | The node read that time before the arrival, so each delay only makes the start earlier. It removed a field, and the wall clock from five libraries. |
 
 The node's time is not its own clock. Each peer already reports the highest clock that it follows, and the node takes the lowest of those, in the middle of their round trips, and its own.
-The median of the sites would be up to 1 s early while one fast clock leads the stamps, and its lower bound 45 to 80 ms early at all times, which is more than a commit takes.
+The lower bound of the sites' median would be 45 to 80 ms early at all times, which is more than a commit takes.
+
+The result is also at most the median of those middles. Leaving that out was a wrong guess: it made the start exact while one fast clock leads the stamps, but the time then stepped when such a node joined, and a tester (a model) lost 0.8 s of
+writes between a call and a late answer. A history of the steps in each node would avoid both, but a node that has just started has none. So one fast clock now makes a feed start up to 1 s early.
 
 **What no design can do.** A call is an instant at the consumer, which the cluster learns only within a round trip. Without trusting the consumer's clock, a start is therefore either late or early by up to that time. This one is early, by the answer's travel time.
 A commit that the consumer knows of was confirmed at least that long ago, so it is repeated only if the list is delayed more than the commit took.
 
-**Clock steps.** The subtraction assumes that the cluster's time did not step forward between the call and the node's answer, which is normally a few milliseconds. After a corrected jump of most clocks, the stamps are ahead of the time and almost stand still.
+**Clock steps.** The subtraction assumes that the clocks of most sites did not step forward between the call and the node's answer. No single clock can cause that. After a corrected jump of most clocks, the stamps are ahead of the time and almost stand still.
 The archiver then adds that lead, less 1 s, which it measures against a node. Such a feed skips nothing, but repeats up to a million commits of each shard.
 
 ## Slow links

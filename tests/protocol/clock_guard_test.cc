@@ -188,6 +188,16 @@ TEST_F(ClockGuardTest, TrailingClockDependsOnNoSingleClock) {
   EXPECT_EQ(clock_.get_trailing_clock(now_), 0);
 }
 
+// A feed subtracts the age of its call from this clock, so a step after the call would skip commits.
+TEST_F(ClockGuardTest, TrailingClockDoesNotStepWhenAllNodesFollowOneFastClock) {
+  for (const NodeId peer : {1, 2, 3, 4})
+    guard_.add_sample(peer, get_wall_clock(peer == 4 ? 800ms : 0ms), now_, now_,
+                      /*highest_clock=*/get_wall_clock(800ms));
+  clock_ = guard_.update_estimate(now_, get_wall_clock(0s));
+  EXPECT_EQ(get_corrected_error(0s), 800ms);
+  EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);
+}
+
 TEST_F(ClockGuardTest, DelayedRequestsDoNotAdvanceTheTrailingClock) {
   exchange_hellos(0s, correct_peers_, /*request_delay=*/800ms);
   EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);

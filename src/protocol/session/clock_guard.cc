@@ -28,6 +28,10 @@ uint64_t compute_clock(Duration offset, Time time) {
   return offset == Duration::min() ? 0 : std::max(time.time_since_epoch() + offset, Duration(0)).count();
 }
 
+Duration compute_middle(const OffsetInterval& offset) {
+  return offset.lower + (offset.upper - offset.lower) / 2;
+}
+
 // A majority of `intervals` is at or above the result's lower bound, and a majority is at or below its upper
 // bound. So a minority can neither raise the first nor lower the second beyond the correct clocks.
 OffsetInterval compute_median(std::vector<OffsetInterval>& intervals) {
@@ -116,15 +120,33 @@ Duration ClockGuard::compute_leading_offset(Time now, bool includes_leads) const
   return std::min(leading_offset, median.lower + kMaxClockError);
 }
 
+std::vector<OffsetInterval> ClockGuard::list_site_offsets(Time now,
+                                                          OffsetInterval (*get_offset)(const Sample&)) const {
+  std::map<SiteId, std::vector<OffsetInterval>> offsets_by_site;
+  for (size_t node = 0; node < samples_.size(); ++node) {
+    if (!topology_.nodes[node].is_active()) continue;
+    std::vector<OffsetInterval>& offsets = offsets_by_site[topology_.nodes[node].site];
+    if (now < samples_[node].expiry_time) offsets.push_back(get_offset(samples_[node]));
+  }
+  // Each site with an active node has one vote. A site without samples widens the median, as long delays do.
+  std::vector<OffsetInterval> site_offsets;
+  site_offsets.reserve(offsets_by_site.size());
+  for (auto& [site, offsets] : offsets_by_site) site_offsets.push_back(compute_median(offsets));
+  return site_offsets;
+}
+
 Duration ClockGuard::compute_trailing_offset(Time now, const OffsetInterval& median) const {
   if (median.lower == Duration::min()) return Duration::min();
-  Duration trailing_offset = estimate_.leading_offset;
+  // An asymmetric delay moves the middle, but raises the result only if this node's clock is ahead too.
+  std::vector<OffsetInterval> middles = list_site_offsets(now, [](const Sample& sample) {
+    const Duration middle = compute_middle(sample.best_offset);
+    return OffsetInterval{middle, middle};
+  });
+  Duration trailing_offset = std::min(estimate_.leading_offset, compute_median(middles).lower);
   for (size_t node = 0; node < samples_.size(); ++node) {
     const Sample& sample = samples_[node];
     if (node == node_ || sample.expiry_time <= now) continue;
-    // An asymmetric delay moves the middle, but raises the result only if this node's clock is ahead too.
-    const auto [lower, upper] = sample.best_offset;
-    trailing_offset = std::min(trailing_offset, lower + (upper - lower) / 2 + sample.lead);
+    trailing_offset = std::min(trailing_offset, compute_middle(sample.best_offset) + sample.lead);
   }
   // A node that does not follow the leading clock yet has no estimate, and stamps nothing.
   return std::max(trailing_offset, median.lower);
@@ -132,16 +154,8 @@ Duration ClockGuard::compute_trailing_offset(Time now, const OffsetInterval& med
 
 const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   add_sample(node_, wall_clock, now, now);
-  std::map<SiteId, std::vector<OffsetInterval>> offsets_by_site;
-  for (size_t node = 0; node < samples_.size(); ++node) {
-    if (!topology_.nodes[node].is_active()) continue;
-    std::vector<OffsetInterval>& offsets = offsets_by_site[topology_.nodes[node].site];
-    if (now < samples_[node].expiry_time) offsets.push_back(samples_[node].offset);
-  }
-  // Each site with an active node has one vote. A site without samples widens the median, as long delays do.
-  std::vector<OffsetInterval> site_offsets;
-  site_offsets.reserve(offsets_by_site.size());
-  for (auto& [site, offsets] : offsets_by_site) site_offsets.push_back(compute_median(offsets));
+  std::vector<OffsetInterval> site_offsets =
+      list_site_offsets(now, [](const Sample& sample) { return sample.offset; });
   const OffsetInterval median = compute_median(site_offsets);
   // The saved offset needs a clock that agrees, because this process may have another monotonic clock.
   if (saved_offset_ != OffsetInterval() && has_agreeing_sample(now, saved_offset_))

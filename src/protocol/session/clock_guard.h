@@ -36,7 +36,7 @@ struct ClusterClock {
   // Returns a time that the wall clocks of two sites have reached, or 0 if the estimate makes that
   // unnecessary.
   uint64_t get_attested_clock(Time now) const;
-  // Returns the time from which all nodes now stamp their commits, or 0 without samples from a majority of
+  // Returns a time that the stamps of all nodes have reached, or 0 without samples from a majority of
   // sites.
   uint64_t get_trailing_clock(Time now) const;
   // Returns how far `wall_clock` is certainly ahead of the cluster time, or behind it if negative.
@@ -46,7 +46,8 @@ struct ClusterClock {
   // An estimate of the highest offset among the nodes whose clocks are not wrong. All nodes follow that
   // clock, so that a commit has a higher stamp than those that were confirmed before it began.
   Duration leading_offset = Duration::min();
-  // An estimate of the lowest leading_offset among the nodes.
+  // An estimate of the lowest leading_offset among the nodes, but at most of the median. So it does not step
+  // when the nodes begin to follow one fast clock.
   Duration trailing_offset = Duration::min();
   // No clock that the node hears agrees with `offset`, so its monotonic clock may have stopped or drifted.
   bool is_contradicted = false;
@@ -81,6 +82,8 @@ class ClockGuard {
 
   Duration compute_leading_offset(Time now, bool includes_leads) const;
   Duration compute_trailing_offset(Time now, const OffsetInterval& median) const;
+  // Returns the median of `get_offset` over the recent samples of each site that has an active node.
+  std::vector<OffsetInterval> list_site_offsets(Time now, OffsetInterval (*get_offset)(const Sample&)) const;
   // True if a recent sample is within kMaxClockError of `offset`.
   bool has_agreeing_sample(Time now, const OffsetInterval& offset) const;
 
