@@ -233,8 +233,10 @@ def test_restore_keeps_the_grants_and_revocations(cluster, tmp_path, writer):
         command += ["--data-dir", tmp_path / "data"]
         return subprocess.run(command, capture_output=True, text=True).stderr
 
-    wait_until(lambda: f'add "{serial}" to revoked_serials' in run_restore(config_text + grant))
-    revocation = f'revoked_serials = ["{serial}"]\n'
+    wait_until(lambda: f'"{serial}"' in run_restore(config_text + grant))
+    # The archivers have also recorded the revocations of earlier tests.
+    serials = re.search("add (.*) to revoked_serials", run_restore(config_text + grant))[1]
+    revocation = f"revoked_serials = [{serials}]\n"
     assert 'had grants for "admin", "client"' in run_restore(revocation + config_text)
     # This is the next step of a restore.
     assert "set cluster_id" in run_restore(revocation + config_text + grant)

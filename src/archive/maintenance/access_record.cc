@@ -19,20 +19,29 @@ struct AccessRecord {
   void visit_fields(auto& visit) { visit(grant_names, revoked_serials); }
 };
 
+// Returns an empty record if the object is missing or damaged.
+AccessRecord read_access_record(const Archive& archive) {
+  const std::optional<std::string> payload = archive.find_payload(kAccessName);
+  AccessRecord record;
+  return payload && decode(*payload, record) ? record : AccessRecord();
+}
+
 }  // namespace
 
 void write_access_record(Archive& archive, const AccessRules& rules) {
   if (rules.grants.empty() && rules.revoked_serials.empty()) return;
-  AccessRecord record{.revoked_serials = rules.revoked_serials};
+  AccessRecord record = read_access_record(archive);
+  if (!rules.grants.empty()) record.grant_names.clear();
   for (const Grant& grant : rules.grants) record.grant_names.push_back(grant.name);
+  for (const std::string& serial : rules.revoked_serials) {
+    if (std::ranges::count(record.revoked_serials, serial) == 0) record.revoked_serials.push_back(serial);
+  }
   archive.write_payload(kAccessName, encode(record));
 }
 
 void check_restored_access(const Archive& archive, const AccessRules& rules) {
-  const std::optional<std::string> payload = archive.find_payload(kAccessName);
-  AccessRecord record;
-  if (!payload || !decode(*payload, record)) return;
-  if (rules.grants.empty() && !record.grant_names.empty()) {
+  AccessRecord record = read_access_record(archive);
+  if (rules.grants.empty() && !rules.allows_all_without_grants && !record.grant_names.empty()) {
     throw_error(
         "the archived cluster had grants for {:?}, but the cluster file has no [[clients]], and so would "
         "admit every "
@@ -44,8 +53,9 @@ void check_restored_access(const Archive& archive, const AccessRules& rules) {
   });
   if (!record.revoked_serials.empty()) {
     throw_error(
-        "the archived cluster had revoked certificates; add {:?} to revoked_serials in the cluster file",
-        fmt::join(record.revoked_serials, ", "));
+        "the archived cluster had revoked certificates; add {:?} to revoked_serials in the cluster file, or "
+        "delete the archive's object {:?} if you have withdrawn them",
+        fmt::join(record.revoked_serials, ", "), kAccessName);
   }
 }
 

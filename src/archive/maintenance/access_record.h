@@ -8,10 +8,11 @@
 
 namespace tideline::archive {
 
-// Keeps the previous record if `rules` restrict no certificate, as in an operator's partial cluster file.
+// Keeps the recorded revocations, and the recorded grants if `rules` have none, because a cluster file may be
+// partial or outdated.
 void write_access_record(Archive& archive, const AccessRules& rules);
 
-// Throws if `rules` lack a recorded revocation, or have no grant although the record has.
+// Throws if `rules` lack a recorded revocation, or have lost all grants without allowing every certificate.
 void check_restored_access(const Archive& archive, const AccessRules& rules);
 
 // Calls write_access_record on its own thread, and repeats it after a failure.
