@@ -12,4 +12,5 @@
 
 **Cost.** A starting stream may wait for the read of the clock that is under way, and then for its own.
 
-**Not changed.** The feed's port still uses gRPC's listener, which stops after EMFILE, and has no limit on connections.
+**A remainder, fixed later.** Idle connections could still use up the descriptors, after which gRPC's listener stopped for good. The feed now uses the nodes' listener, with at most 1,024 connections or a quarter of the descriptors.
+`test_idle_connections_stop_neither_the_feed_nor_the_backup` shows it.

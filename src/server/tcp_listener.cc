@@ -39,15 +39,18 @@ void TcpListener::stop_thread() {
 }
 
 absl::Status TcpListener::start_listening(const std::string& host, uint16_t port) {
+  port_ = port;
   error_code error;
   const auto entries =
       tcp::resolver(context_).resolve(host, std::to_string(port), tcp::resolver::passive, error);
   for (const tcp::endpoint& endpoint : std::set<tcp::endpoint>(entries.begin(), entries.end())) {
     tcp::acceptor acceptor(context_);
-    error = open_acceptor(acceptor, endpoint);
+    error = open_acceptor(acceptor, {endpoint.address(), port_});
     // Other errors concern one address only, such as ::1 of "localhost" on a machine without IPv6.
     if (error == asio::error::address_in_use) return absl::UnavailableError(error.message());
-    if (!error) acceptors_.push_back(std::move(acceptor));
+    if (error) continue;
+    port_ = acceptor.local_endpoint().port();
+    acceptors_.push_back(std::move(acceptor));
   }
   if (acceptors_.empty()) return absl::UnavailableError(error.message());
   for (tcp::acceptor& acceptor : acceptors_) accept_connection(acceptor);

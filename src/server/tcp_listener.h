@@ -24,8 +24,9 @@ class TcpListener {
   ~TcpListener();
 
   // Binds each local address of `host`, or all IPv4 and IPv6 interfaces if it is empty, and starts the
-  // thread.
+  // thread. If `port` is 0, the system chooses one.
   absl::Status start_listening(const std::string& host, uint16_t port);
+  uint16_t get_port() const { return port_; }
   // Joins the thread, so that no handler runs any more.
   void stop_thread();
   // For further operations on the listener's thread.
@@ -38,6 +39,7 @@ class TcpListener {
   const ConnectionHandler handle_connection_;
   boost::asio::io_context context_;
   std::list<boost::asio::ip::tcp::acceptor> acceptors_;
+  uint16_t port_ = 0;
   std::thread thread_;
 };
 

@@ -1,7 +1,9 @@
 """Consumers that start far behind: their search, and the resources that they take from an archiver."""
 
 import os
+import re
 import resource
+import socket
 import subprocess
 import threading
 import time
@@ -121,6 +123,20 @@ def test_consumers_stay_within_the_default_limit_on_descriptors(cluster):
         assert read_shares(cluster, *cursors) == 1
         # Idle connections to S3 stay open. Each of 256 streams needs one more descriptor.
         assert len(os.listdir(f"/proc/{archiver.pid}/fd")) + 256 < 1024
+
+
+def test_idle_connections_stop_neither_the_feed_nor_the_backup(cluster, tmp_path):
+    def limit_descriptors():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (512, 512))
+
+    url = tmp_path / "archive"
+    with run_archiver(cluster, url, name="connections", preexec_fn=limit_descriptors) as archiver:
+        host, port = re.search(r"address=(\S+):(\d+)", archiver.read_log()).groups()
+        with ExitStack() as stack:
+            for _ in range(600):
+                stack.enter_context(socket.create_connection((host, port)))
+            assert read_shares(cluster, *write_history(cluster, url, "connections")) == 1
+        assert "Too many open files" not in archiver.read_log()
 
 
 def read_memory_mib(process, field):

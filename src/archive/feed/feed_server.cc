@@ -2,6 +2,7 @@
 
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/grpcpp.h>
+#include <sys/resource.h>
 
 #include "archive/archive_error.h"
 #include "base/throw_on_error.h"
@@ -18,6 +19,13 @@ constexpr int kHandshakeTimeoutMs = 10'000;
 constexpr int kKeepaliveIntervalMs = 30'000;
 constexpr int kKeepaliveTimeoutMs = 60'000;
 constexpr int kMaxRequestBytes = 64 << 10;
+
+// The other descriptors are for the spool, the store and the nodes.
+size_t compute_max_connection_count() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(limit.rlim_cur / 4, 4 * FeedService::kMaxStreamCount);
+}
 
 NodeConfig get_node_config(const ClusterConfig& config, const FeedAccess& access) {
   return config.nodes[config.get_node_id(access.node_name)];
@@ -48,13 +56,11 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess
   const Endpoint endpoint = get_node_config(*client.get_config(), access).client;
   // A proxy at the advertised address of a local cluster forwards only the node's own port.
   const bool is_local = port == 0 && endpoint.listen.is_loopback() && endpoint.advertised.is_loopback();
-  const std::string listen_address =
-      Address{(is_local ? endpoint.advertised : endpoint.listen).host, port}.to_string();
+  const Address listen_address{(is_local ? endpoint.advertised : endpoint.listen).host, port};
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::ServerBuilder builder;
-  int bound_port = 0;
-  builder.AddListeningPort(listen_address, access.credentials, &bound_port);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, access.credentials);
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
@@ -67,8 +73,17 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess
   interceptor_factories.push_back(make_stream_guard_factory(access.authorizer));
   builder.experimental().SetInterceptorCreators(std::move(interceptor_factories));
   server_ = builder.RegisterService(&service_).BuildAndStart();
-  if (server_ == nullptr) throw_error("cannot serve the change feed on {}", listen_address);
-  address_ = Address{endpoint.advertised.host, static_cast<uint16_t>(bound_port)}.to_string();
+  if (server_ == nullptr) throw_error("cannot start the gRPC server of the change feed");
+  auto listener =
+      start_client_listener({.address = listen_address,
+                             .max_connection_count = compute_max_connection_count(),
+                             .acknowledgement_timeout = std::chrono::milliseconds(kKeepaliveTimeoutMs),
+                             .authorizer = &access.authorizer},
+                            std::move(acceptor), connection_statistics_);
+  if (!listener.ok())
+    throw_error("cannot serve the change feed: {}", std::string(listener.status().message()));
+  listener_ = *std::move(listener);
+  address_ = Address{endpoint.advertised.host, listener_->get_port()}.to_string();
 
   const auto announce_feed = [this, &client, &access](size_t index) {
     const std::shared_ptr<const ClusterConfig> config = client.get_config();
@@ -87,6 +102,9 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess
   });
 }
 
-FeedServer::~FeedServer() { server_->Shutdown(std::chrono::system_clock::now()); }
+FeedServer::~FeedServer() {
+  listener_.reset();
+  server_->Shutdown(std::chrono::system_clock::now());
+}
 
 }  // namespace tideline::archive

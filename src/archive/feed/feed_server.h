@@ -4,6 +4,7 @@
 #include <grpcpp/server.h>
 
 #include "archive/feed/feed_service.h"
+#include "server/frontend/client_listener.h"
 
 namespace tideline::archive {
 
@@ -34,6 +35,8 @@ class FeedServer {
  private:
   FeedService service_;
   std::unique_ptr<grpc::Server> server_;
+  ConnectionStatistics connection_statistics_;
+  std::unique_ptr<ClientListener> listener_;
   std::string address_;
   std::optional<TaskLoop> loop_;
 };

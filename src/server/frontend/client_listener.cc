@@ -93,6 +93,8 @@ class LimitingListener final : public ClientListener {
       : options_(std::move(options)), acceptor_(std::move(acceptor)), statistics_(statistics) {}
   ~LimitingListener() override { listener_.stop_thread(); }
 
+  uint16_t get_port() const override { return listener_.get_port(); }
+
   absl::Status start_listening() {
     statistics_.max_count = options_.max_connection_count;
     count_connections(std::make_shared<boost::asio::steady_timer>(listener_.get_context()));

@@ -36,6 +36,8 @@ struct ClientListenerOptions {
 class ClientListener {
  public:
   virtual ~ClientListener() = default;
+
+  virtual uint16_t get_port() const = 0;
 };
 
 // The server of `acceptor` has started, and must not shut down before the listener is destroyed.
