@@ -13,4 +13,16 @@
 
 **Cost.** The status no longer notices an object that something else has deleted from the middle of an old log. `archive verify` and restores do. The archive's version is unchanged, because earlier releases never read that name.
 
-**Still proportional to the archive's length.** A prune lists the whole log of shard 0 to date its instants, and reads every base (28 for each shard in a week). Both commands list all tables.
+On S3 the status prints the skipped periods as `unchecked`; see [bug 282](282-summary-hides-offline-logs.md).
+
+**Still proportional to the archive's length.** A prune lists the log of shard 0 to date its instants, and reads every base twice. Both commands list all tables. For a week of 64 shards at the defaults, by calculation:
+
+| Requests of a prune | Count |
+|---|---|
+| Deletions of six hours of log | 276,000 |
+| Reads of bases | 3,600 |
+| Lists of shard 0's log | 121 |
+| Each list of the tables | 1 for 1,000 tables |
+
+A status needs the tables of one base for each shard. A list of all 28 bases' tables takes at most 3% of the requests that probing only those would, so no cheaper check exists.
+An index of the bases' tables would save the reads, about 1% of a prune. It was not built: a stale entry would delete a table that a base needs.

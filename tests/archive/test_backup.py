@@ -10,6 +10,7 @@ from archive_support import (
     CLUSTER_OPTIONS,
     PROGRAM,
     SITES,
+    check_restored_rows,
     connect_client,
     format_token_time,
     is_restorable,
@@ -19,6 +20,7 @@ from archive_support import (
     run_restored_cluster,
     run_tideline,
     send_payments,
+    wait_until,
 )
 
 from tideline import Invalid, Transaction
@@ -182,6 +184,30 @@ def test_verifies_deeply_and_prunes(history, tmp_path):
         assert read_snapshot(client)[1] == history[1][2][1]
 
 
+def test_verifies_an_archive_whose_prune_has_deleted_logs_before_their_bases(history, tmp_path):
+    url = shutil.copytree(history[0], tmp_path / "archive")
+    run_tideline("archive", "prune", url, "--keep=1ms")
+    assert len(list(url.glob("base/*/*"))) < len(list(history[0].glob("base/*/*")))
+    shutil.copytree(history[0] / "base", url / "base", dirs_exist_ok=True)
+    run_tideline("archive", "verify", url)
+
+
+def overwrite_logs(cluster):
+    """Write until no node has an epoch from before the call. A slow node and its peers keep theirs longer."""
+    segments = list(cluster.directory.glob("data/*/data/log/*.log"))
+    assert segments
+    with connect_client(cluster) as client:
+
+        def write_documents():
+            for site in SITES:
+                client.execute(Transaction().put(f"{site}/a", "file", os.urandom(50_000))).require_commit()
+            has_catch_up_files = any(cluster.directory.glob("data/*/data/log/*.epochs"))
+            return not has_catch_up_files and not any(path.exists() for path in segments)
+
+        send_payments(client, range(200))
+        wait_until(write_documents, timeout=600)
+
+
 def test_reports_a_gap_after_the_nodes_have_truncated_their_logs(tmp_path):
     url = tmp_path / "archive"
     with run_cluster(tmp_path, "--log-retention", "1MiB", *CLUSTER_OPTIONS) as cluster:
@@ -189,9 +215,7 @@ def test_reports_a_gap_after_the_nodes_have_truncated_their_logs(tmp_path):
         # A restart makes the nodes forget that the backup has read their logs.
         cluster.run_command("cluster", "down")
         cluster.run_command("cluster", "up")
-        cluster.run_command(
-            "bench", "payments", "--accounts=20000", "--rate=2000", "--duration=3", "--warm-up=0"
-        )
+        overwrite_logs(cluster)
         cluster.run_command("backup", "--to", url)
         rows = sorted(cluster.run_command("export").splitlines()[:-1])
     assert len(read_status(url)["restorable"]) == 2
@@ -216,6 +240,23 @@ def test_does_not_start_at_an_isolated_replica_that_is_behind_the_logs_of_the_ot
         cluster.run_command("backup", "--to", url, "--timeout=20s")
     with run_restored_cluster(tmp_path, url, shard_count=1) as cluster, connect_client(cluster) as client:
         assert read_snapshot(client)[1] == rows
+
+
+def test_replaces_a_base_from_an_isolated_replica_whose_following_epochs_are_gone(tmp_path):
+    url = tmp_path / "archive"
+    with run_cluster(tmp_path, "--log-retention", "1MiB", *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        # Its base is from Oregon, whose replica the next backup therefore prefers.
+        cluster.run_command("backup", "--to", url)
+        cluster.run_command("cluster", "down")
+        cluster.run_command("cluster", "up")
+        cluster.run_command("cluster", "fault", "isolate", "oregon")
+        with connect_client(cluster) as client:
+            for _ in range(100):
+                client.execute(Transaction().put("a", "file", os.urandom(60_000))).require_commit()
+            rows = read_snapshot(client)[1]
+        cluster.run_command("backup", "--to", url)
+    assert len(read_status(url)["restorable"]) == 2
+    check_restored_rows(tmp_path, url, rows, shard_count=1)
 
 
 def test_writes_a_base_only_after_its_tables_and_replaces_incomplete_ones(tmp_path):

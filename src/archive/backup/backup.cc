@@ -21,6 +21,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kWarningDelay = std::chrono::seconds(2);
 // Nothing is restorable before the end, so the objects may be long.
 constexpr Duration kLogInterval = std::chrono::minutes(1);
+constexpr int kMaxBaseAttemptCount = 3;
 
 class Backup {
  public:
@@ -44,12 +45,16 @@ class Backup {
       shards_.resize(shard_count);
       run_in_parallel(shard_count - first_shard, kRequestThreadCount,
                       [&](size_t index) { start_log(static_cast<ShardId>(first_shard + index)); });
-      clock = upload_bases(first_shard);
-      Progress progress("copying the log", shards_.size(), "shards");
-      run_in_parallel(shards_.size(), kRequestThreadCount, [&](size_t shard) {
-        finish_log(static_cast<ShardId>(shard), clock);
-        progress.finish_item();
-      });
+      // A replica that is behind can serve a base whose following epochs no replica has.
+      for (int attempt = 0; attempt < kMaxBaseAttemptCount && !list_shards_without_base().empty();
+           ++attempt) {
+        clock = upload_bases(list_shards_without_base());
+        Progress progress("copying the log", shards_.size(), "shards");
+        run_in_parallel(shards_.size(), kRequestThreadCount, [&](size_t shard) {
+          finish_log(static_cast<ShardId>(shard), clock);
+          progress.finish_item();
+        });
+      }
       for (const ShardState& shard : shards_) {
         for (const ShardId child : shard.copier->list_children(clock))
           shard_count = std::max<size_t>(shard_count, child + 1);
@@ -66,7 +71,19 @@ class Backup {
     std::optional<LogCopier> copier;
     BaseRequest base_request;
     BaseName base;
+    // The last epoch of the last gap that `copier` has left.
+    EpochIndex gap_end_index = 0;
   };
+
+  // Includes those whose base precedes a gap.
+  std::vector<ShardId> list_shards_without_base() const {
+    std::vector<ShardId> shards;
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      if (shards_[shard].base.index < std::max<EpochIndex>(shards_[shard].gap_end_index, 1))
+        shards.push_back(shard);
+    }
+    return shards;
+  }
 
   template <typename Function>
   std::invoke_result_t<Function> retry_while_unavailable(const Function& function) {
@@ -98,14 +115,20 @@ class Backup {
     const ReplicaSource source(client_, shard, match_source_node(request.previous_base));
     LogCopier& copier = shards_[shard].copier.emplace(
         source, [this, shard](EpochIndex index) { return read_last_log_end(archive_, shard, index); },
-        archive_, kLogInterval, [this](const LogObject& log) { archive_.write_log(log); });
+        archive_, kLogInterval,
+        [this, shard](const LogObject& log) {
+          archive_.write_log(log);
+          if (log.follows_gap) shards_[shard].gap_end_index = log.name.first_index - 1;
+        });
     while (copier.get_applied_index() == 0) retry_while_unavailable([&] { copier.copy_epochs(); });
     request.min_index = copier.get_applied_index();
     retry_while_unavailable([&] { repair_gaps(source, archive_); });
   }
 
-  // Uploads those from `first_shard` on, and returns the clock of the backup.
-  uint64_t upload_bases(size_t first_shard) {
+  // Returns the clock of the backup.
+  uint64_t upload_bases(const std::vector<ShardId>& shard_ids) {
+    for (ShardState& shard : shards_)
+      shard.base_request.min_index = std::max(shard.base_request.min_index, shard.gap_end_index);
     // The bases may take longer than the nodes keep their logs.
     const TaskLoop log_loop(shards_.size(), kRequestThreadCount, [&](size_t shard, const std::stop_token&) {
       try {
@@ -115,10 +138,10 @@ class Backup {
         return LogCopier::kPollInterval;
       }
     });
-    Progress progress("copying tables", shards_.size() - first_shard, "shards");
-    run_in_parallel(shards_.size() - first_shard, kTableThreadCount, [&](size_t index) {
-      ShardState& shard = shards_[first_shard + index];
-      BaseRequest request = std::move(shard.base_request);
+    Progress progress("copying tables", shard_ids.size(), "shards");
+    run_in_parallel(shard_ids.size(), kTableThreadCount, [&](size_t index) {
+      ShardState& shard = shards_[shard_ids[index]];
+      BaseRequest request = shard.base_request;
       request.on_progress = [&](uint64_t byte_count) { progress.add_bytes(byte_count); };
       shard.base = retry_while_unavailable([&] {
         request.nodes = client_.list_replicas(request.shard, match_source_node(request.previous_base));
@@ -134,7 +157,8 @@ class Backup {
   void finish_log(ShardId shard, uint64_t clock) {
     LogCopier& copier = *shards_[shard].copier;
     Time progress_time = read_monotonic_clock();
-    for (uint64_t resolved_clock = copier.compute_resolved_clock(); resolved_clock < clock;) {
+    for (uint64_t resolved_clock = copier.compute_resolved_clock();
+         resolved_clock < clock || copier.is_at_gap();) {
       const Duration delay = retry_while_unavailable([&] { return copier.copy_epochs(); });
       const uint64_t previous_clock = std::exchange(resolved_clock, copier.compute_resolved_clock());
       if (resolved_clock > previous_clock) progress_time = read_monotonic_clock();
@@ -142,7 +166,8 @@ class Backup {
         throw_error("timeout after {}: shard {} has confirmed its transactions only up to {}",
                     format_duration(timeout_), shard, format_clock(resolved_clock));
       }
-      if (resolved_clock < clock) std::this_thread::sleep_for(std::min(delay, kRetryDelay));
+      if (resolved_clock < clock || copier.is_at_gap())
+        std::this_thread::sleep_for(std::min(delay, kRetryDelay));
     }
     copier.flush_epochs();
   }

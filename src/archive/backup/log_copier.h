@@ -44,6 +44,8 @@ class LogCopier {
   const std::optional<LogCursor>& get_cursor() const { return cursor_; }
   // Returns the last epoch before those that are not written yet, or 0 without a cursor.
   EpochIndex get_written_index() const;
+  // True if the cursor has skipped epochs, and none has followed. No object then shows its resolved clock.
+  bool is_at_gap() const { return open_log_.follows_gap && open_log_.epochs.empty(); }
   // Returns the children of the splits below `clock` that have been read.
   std::vector<ShardId> list_children(uint64_t clock) const;
   // Returns the first epoch of a gap that has arisen since the last call.

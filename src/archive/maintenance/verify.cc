@@ -27,8 +27,11 @@ class Verifier {
   VerifyResult run_checks() {
     run_check([&] { select_newest_instant(archive_, catalog_); });
     for (const uint64_t clock : catalog_.backup_clocks) run_check([&] { catalog_.select_bases(clock); });
+    const std::vector<EpochIndex> pruned_indexes = archive_.read_pruned_indexes();
     run_in_parallel(catalog_.shards.size(), 2 * kTableThreadCount, [&](size_t index) {
-      const ShardCatalog& shard = catalog_.shards[index];
+      ShardCatalog shard = catalog_.shards[index];
+      // After a purge, a prune deletes these last, and it may have been interrupted.
+      std::erase_if(shard.bases, [&](const BaseName& base) { return base.index < pruned_indexes[index]; });
       check_bases(shard);
       check_logs(shard);
       for (size_t base = 1; scratch_directory_ && base < shard.bases.size(); ++base)
