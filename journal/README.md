@@ -27,9 +27,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Which nodes a library uses](decisions/client-endpoints.md)
 - [Client libraries](decisions/client-library.md)
 - [The clock guard](decisions/clock-guard.md)
+- [An identity for each life of a cluster](decisions/cluster-incarnation.md)
 - [A schema and cluster versions for the peer protocol](decisions/cluster-versions.md)
 - [Column pages](decisions/column-pages.md)
 - [The cost of the commit path](decisions/commit-path.md)
+- [Contradictions and weakened promises](decisions/contradictions-and-weakened-promises.md)
 - [The controller: repair, drains and balancing](decisions/controller.md)
 - [What the fixes cost](decisions/cost-of-fixes.md)
 - [Stores that stay level as they deepen](decisions/deep-stores.md)
@@ -56,6 +58,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Request ids of interactive transactions](decisions/interactive-request-ids.md)
 - [Execution without overlay keys](decisions/keyless-execution.md)
 - [Stamps that understate the time](decisions/late-stamps.md)
+- [What a partition makes impossible](decisions/limits-of-partitions.md)
 - [Links that fail while they look connected](decisions/link-failures.md)
 - [The load generator and its audit](decisions/load-generator.md)
 - [Controlling the processes of a local cluster](decisions/local-cluster.md)
@@ -89,6 +92,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Resident tables](decisions/resident-tables.md)
 - [The thresholds of memory, queues and disk space in 0.2.0](decisions/resource-thresholds.md)
 - [Retention and erasure](decisions/retention.md)
+- [How a library learns that a node is revoked](decisions/revocation-in-callers.md)
 - [Reading rows at an earlier clock](decisions/row-versions.md)
 - [Scaling out to 40 machines](decisions/scale-out.md)
 - [Scans, and rejections for size](decisions/scans-and-limits.md)
