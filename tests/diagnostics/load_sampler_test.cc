@@ -45,6 +45,15 @@ TEST_F(LoadSamplerTest, CountsExactlyAtALowRateAndOnlyWhileRecording) {
   EXPECT_THAT(recording_.shards.take_top_entries(10).at(0).second, testing::FieldsAre(1000, 1000));
 }
 
+TEST_F(LoadSamplerTest, OmitsTheProbesOfLibraries) {
+  ASSERT_TRUE(recorder_.start_recording(recording_));
+  for (const std::string_view partition : {"probe-12", "shop"})
+    recorder_.add_sample({.operations = {{OperationKind::kLookUp, partition, "probe"}}}, {"shop", "host"}, 1);
+  recorder_.stop_recording(recording_);
+  EXPECT_THAT(take_top_partitions(10), testing::ElementsAre(testing::Key("shop")));
+  EXPECT_EQ(recording_.total.transaction_count, 1);
+}
+
 // The traffic has a period of 64, which a fixed interval of a power of two would miss.
 TEST_F(LoadSamplerTest, FindsPayeesWithFewSamplesAtAMillionPerSecond) {
   constexpr int kTransactionCount = 2'000'000;

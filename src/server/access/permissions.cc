@@ -23,8 +23,12 @@ bool observes_value(const Operation& operation) {
          operation.kind == OperationKind::kAppend;
 }
 
-// The libraries fail over only to a node that confirms these look-ups, whose partitions they choose at
-// random.
+absl::Status add_context(const absl::Status& status, std::string_view context) {
+  return absl::PermissionDeniedError(fmt::format("{}: {}", context, std::string(status.message())));
+}
+
+}  // namespace
+
 bool is_probe(const Transaction& transaction) {
   if (transaction.operations.size() != 1) return false;
   const Operation& operation = transaction.operations[0];
@@ -33,12 +37,6 @@ bool is_probe(const Transaction& transaction) {
          operation.partition.starts_with(kPrefix) &&
          operation.partition.find_first_not_of("0123456789-", kPrefix.size()) == std::string_view::npos;
 }
-
-absl::Status add_context(const absl::Status& status, std::string_view context) {
-  return absl::PermissionDeniedError(fmt::format("{}: {}", context, std::string(status.message())));
-}
-
-}  // namespace
 
 PrefixSet::PrefixSet(std::vector<std::string> prefixes) {
   std::ranges::sort(prefixes);

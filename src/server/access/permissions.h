@@ -49,4 +49,8 @@ class Permissions {
   std::optional<PrefixSet> site_prefixes_;
 };
 
+// The libraries fail over only to a node that confirms these look-ups, whose partitions they choose at
+// random.
+bool is_probe(const Transaction& transaction);
+
 }  // namespace tideline

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "server/access/permissions.h"
+
 namespace tideline {
 namespace {
 
@@ -19,6 +21,8 @@ ClientName make_client_name(std::string caller, std::string_view peer) {
 }
 
 void LoadRecording::add_sample(const Transaction& transaction, const ClientName& client, uint64_t weight) {
+  // Clients send probes when the cluster is slow, and their partitions have no data.
+  if (is_probe(transaction)) return;
   absl::flat_hash_map<std::string_view, bool> is_partition_written;
   for (const Operation& operation : transaction.operations)
     is_partition_written[operation.partition] |= operation.is_write();
