@@ -13,6 +13,9 @@ An origin that lags itself already withheld them; it now lets a second lagging s
 **Test.** `WideWritesBesideLag.LockNoOtherShardWhileTheyWaitForIt`, with one and two lagging shards. Without the fix, other requests took 5 s and were aborted.
 On real processes, the tester's healthy payments had a p99 of 0.47 s beside the report, and none was aborted.
 
+**A regression.** The next tester (a model) found that a payment with a fee, which returns its payer's balance, had its first answer after 2.5 s instead of 40 ms, because a decider gives no provisional results.
+If only its own keys would stay locked, such an origin now keeps them. `LaggingShard.PaymentWithAFeeKeepsItsEarlyProvisionalResults` shows it. With two or more other punctual shards, the provisional results still wait.
+
 **Cost.** Such a write takes one more round trip. No message changes, but the size of a lag is known only from cluster version 6 on.
 
 **What remains.** An origin whose results another shard uses cannot decide, and holds its locks for the lag. So does one whose only punctual participant has a chain on a hot key.

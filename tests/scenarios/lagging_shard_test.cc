@@ -103,6 +103,17 @@ TEST_F(LaggingShard, RetryOfAnEarlierWideReadMovesToIt) {
   EXPECT_LT(get_max_latency({credits.begin() + 150, credits.end()}).count(), Duration(700ms).count());
 }
 
+TEST_F(LaggingShard, PaymentWithAFeeKeepsItsEarlyProvisionalResults) {
+  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  run_for(3s);
+  const SendHandle send =
+      submit_transaction(kVirginia, {make_debit(virginia_wallet_, 2), make_get(virginia_wallet_),
+                                     make_add(tokyo_wallet_, 1), make_add(oregon_wallet_, 1)});
+  run_for(10ms);
+  EXPECT_EQ(get_provisional_answer(send), "committed 98");
+  EXPECT_EQ(await_answer(send), "committed 98");
+}
+
 TEST_F(LaggingShard, BlindWriteThereKeepsItsEarlyProvisionalAnswer) {
   add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
   run_for(2s);

@@ -219,8 +219,16 @@ bool Origin::would_spread_lag(const OriginPiece& piece) const {
       return remote.shard != piece.decider && has_much_longer_lag(remote.shard) == is_lagging;
     });
   };
-  // The locks of this shard alone cost less than stopping the chain of a hot key for a round trip.
-  const bool would_lock_origin = piece.decider != shard_ && !has_much_longer_lag(piece.decider) &&
+  // The locks of this shard alone cost less than stopping the chain of a hot key for a round trip, or than
+  // losing the provisional results, which a decider cannot give.
+  const auto has_result = [](const Operation& operation) {
+    return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan;
+  };
+  const bool has_provisional_results = piece.split.are_remote_pieces_predictable &&
+                                       !piece.progress.is_provisional_declined &&
+                                       std::ranges::any_of(piece.content.operations, has_result);
+  const bool would_lock_origin = !has_provisional_results && piece.decider != shard_ &&
+                                 !has_much_longer_lag(piece.decider) &&
                                  piece.decider_access_rate < kChainAccessRate;
   return has_participant(true) && (has_participant(false) || would_lock_origin);
 }
