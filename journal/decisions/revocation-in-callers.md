@@ -14,6 +14,7 @@ Each language needed its own way to see the server's certificate:
 - **C++.** gRPC's certificate verifier is experimental, and replaces the check of the host name. The credentials of a call get the connection's certificate through a stable API, before the call is sent.
 - **Python.** grpcio has neither. A separate handshake with `ssl` proves nothing, because an attacker can pass that one to the real node. Channelz has the certificate of each socket, so the library checks it after the first response, before it
   sends a transaction or uses that response. A query in the target, which gRPC ignores, identifies the channel: an older connection to the same address may still have the revoked certificate. If the socket is not found, the check fails.
+  The first version found none with grpcio 1.80, which adds `dns:///` to the target. The tests of TLS and of `close` have now passed with 1.51 and 1.80.
 - **Go.** `crypto/tls` has no callback for a client's authorities, so the configuration carries the reload in a callback that only servers use.
 - **Java and TypeScript** add a check to the standard verification.
 

@@ -27,7 +27,8 @@ def _query_channelz(function: Callable[[int], str], entity_id: int | str) -> Any
 def _iterate_sockets(target: str) -> Iterator[Any]:
     start_id = 0
     while channels := _query_channelz(cygrpc.channelz_get_top_channels, start_id).get("channel"):
-        for channel in (channel for channel in channels if channel["data"]["target"] == target):
+        # Later releases of grpcio put a scheme before the target.
+        for channel in (channel for channel in channels if channel["data"]["target"].endswith(target)):
             for reference in channel.get("subchannelref", []):
                 subchannel = _query_channelz(cygrpc.channelz_get_subchannel, reference["subchannelid"])
                 for entry in subchannel["subchannel"].get("socketref", []):

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 from fake_node import FakeNode
 
-from tideline import Aborted, AsyncClient, Client, ClientOptions, Transaction, Unknown
+from tideline import Aborted, AsyncClient, Client, ClientOptions, Transaction, Unknown, _connection
 from tideline._stream import ChannelFactory
 
 WRITE = Transaction().add("alice", "balance", 1)
@@ -119,3 +119,17 @@ def test_async_close_ends_a_blocked_write(stalling_proxy) -> None:
         assert asyncio.all_tasks() == {asyncio.current_task()}
 
     asyncio.run(close_during_write())
+
+
+def test_connection_is_found_if_channelz_adds_a_scheme_to_the_target(monkeypatch) -> None:
+    """grpcio 1.80 does that, and 1.51 does not."""
+    list_channels = _connection.cygrpc.channelz_get_top_channels
+
+    def add_scheme(start_id):
+        return list_channels(start_id).replace(b'"127.0.0.1:', b'"dns:///127.0.0.1:')
+
+    monkeypatch.setattr(_connection.cygrpc, "channelz_get_top_channels", add_scheme)
+    with FakeNode() as node, Client(node.address) as client:
+        client.execute(WRITE, timeout=120).require_commit()
+        peer = client._dispatcher._endpoints.current.stream._peer
+        assert len(_connection.list_address_pairs(peer.target)) == 1
