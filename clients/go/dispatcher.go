@@ -33,6 +33,8 @@ type dispatcher struct {
 	lastTag        uint64
 	highestToken   []byte
 	resendPacer    resendPacer
+	// A request that an overload ends in the queue reports it.
+	lastRefusal *pb.Answer
 	// Buffers of startSend.
 	sendFields        pb.Transaction
 	encodedSendFields []byte
@@ -69,6 +71,7 @@ func (d *dispatcher) handleTick(now time.Duration) bool {
 	}
 	d.resendDelayedRequests(now)
 	d.sendQueuedRequests(now)
+	d.endLateQueuedRequests(now)
 	return !isIdle
 }
 
@@ -158,6 +161,20 @@ func (d *dispatcher) chooseAlternative(r *request, now time.Duration) *endpoint 
 		return nil
 	}
 	return d.findAlternative(r.sendCount/2, now)
+}
+
+// A node that reads the stream more slowly than requests arrive cannot refuse the surplus, which waits here.
+func (d *dispatcher) endLateQueuedRequests(now time.Duration) {
+	for _, r := range d.queuedRequests {
+		if r.isFinished || r.abortCount < r.sendCount {
+			continue
+		}
+		if !d.resendPacer.checkQueueLateness(r, now) {
+			return
+		}
+		r.lastFailure = d.lastRefusal
+		d.interruptRequest(r, "the cluster is overloaded, and the node reads requests too slowly", nil)
+	}
 }
 
 func (d *dispatcher) sendQueuedRequests(now time.Duration) {
@@ -275,7 +292,8 @@ func (d *dispatcher) handleFailedSend(r *request, answer *pb.Answer, now time.Du
 		return
 	}
 	if answer.AbortReason == pb.AbortReason_OVERLOADED {
-		d.resendPacer.recordRefusal(len(d.delayedRequests), len(d.requests), now)
+		d.lastRefusal = answer
+		d.resendPacer.recordRefusal(len(d.delayedRequests)+len(d.queuedRequests), len(d.requests), now)
 		exceedsBudget := d.resendPacer.exceedsBudget(len(d.delayedRequests), len(d.requests), now)
 		// A request that may have taken effect is always resent, because only that settles it.
 		if exceedsBudget && r.abortCount == r.sendCount && !r.isPinRenewal {

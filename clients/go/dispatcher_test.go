@@ -174,3 +174,24 @@ func TestPinRenewalPassesTheBacklog(t *testing.T) {
 		t.Errorf("the write has %d sends and the renewal %d; expected 0 and 1", write.sendCount, renewal.sendCount)
 	}
 }
+
+func TestOverloadEndsRequestsThatWaitForTheStream(t *testing.T) {
+	s := newSimulation()
+	s.advanceTime(time.Second, 1)
+	s.transferTime = time.Minute
+	s.advanceTime(tickInterval, 1000)
+	s.isBlocked = true
+	queued := s.submitWrite()
+	refusal := &pb.Answer{Outcome: pb.Outcome_ABORTED, AbortReason: pb.AbortReason_OVERLOADED, Cause: pb.Cause_CAUSE_WORKER_QUEUE}
+	for tick := 0; tick < 450; tick++ {
+		expectEqual(t, queued.isFinished && tick < 300, false)
+		s.advanceTime(tickInterval, 5)
+		for _, answer := range []*pb.Answer{{Outcome: pb.Outcome_COMMITTED}, refusal} {
+			for answer.Tag = range s.current.sends {
+				break
+			}
+			s.handleAnswers(s.current, []*pb.Answer{answer}, s.now)
+		}
+	}
+	expectEqual(t, []any{queued.isFinished, queued.sendCount == 0, queued.lastFailure.GetCause()}, []any{true, true, refusal.Cause})
+}

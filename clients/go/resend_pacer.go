@@ -18,6 +18,8 @@ const (
 	overloadHoldTime  = 500 * time.Millisecond
 	// A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
 	renewalTime = 3 * time.Second
+	// A shorter wait for the stream is normal between two writes.
+	maxOverloadQueueDelay = 50 * time.Millisecond
 	// With such a budget, the caller prefers to wait in an overload too.
 	minUnlimitedBudget = 1_000_000
 )
@@ -45,6 +47,12 @@ func (p *resendPacer) checkLateness(r *request, now time.Duration) bool {
 	p.hasLongWait = p.hasLongWait || now-r.startTime >= longWait
 	return r.abortCount == r.sendCount &&
 		(p.isOverloaded(now) || r.deadline-now < minDuration(time.Second, (r.deadline-r.startTime)/4))
+}
+
+// checkQueueLateness returns whether r, which has had no effect and waits for the stream, must end.
+func (p *resendPacer) checkQueueLateness(r *request, now time.Duration) bool {
+	p.hasLongWait = p.hasLongWait || now < p.holdEnd && now-r.startTime >= longWait
+	return p.isOverloaded(now) && now-r.startTime >= maxOverloadQueueDelay
 }
 
 func (p *resendPacer) exceedsBudget(waitingCount, unfinishedCount int, now time.Duration) bool {

@@ -23,6 +23,8 @@ _OVERLOAD_HOLD_TIME = 0.5
 # A pause of the refusals may not have been its end, so for this long after an overload, growth
 # for 0.5 s renews it.
 _RENEWAL_TIME = 3.0
+# A shorter wait for the stream is normal between two writes.
+_MAX_OVERLOAD_QUEUE_DELAY = 0.05
 # With such a budget, the caller prefers to wait in an overload too.
 _MIN_UNLIMITED_BUDGET = 1_000_000
 
@@ -49,10 +51,11 @@ class ResendPacer:
         if self._credit < _MAX_CREDIT:
             self._credit += 1
 
-    def record_refusal(self, unfinished_count: int, now: float) -> None:
+    def record_refusal(self, queued_count: int, unfinished_count: int, now: float) -> None:
+        waiting_count = len(self._requests) + queued_count
         self._credit = max(self._credit - _REFUSAL_COST, -_MAX_CREDIT)
         self._window_growth = 0
-        has_backlog = len(self._requests) > _MAX_EXEMPT_REQUEST_COUNT
+        has_backlog = waiting_count > _MAX_EXEMPT_REQUEST_COUNT
         if self._is_overloaded(now):
             self._renewal_end = now + _RENEWAL_TIME
         elif not has_backlog or now >= self._hold_end:
@@ -64,14 +67,20 @@ class ResendPacer:
         if not has_backlog or self._confirmation_count == 0 or self._resend_budget >= _MIN_UNLIMITED_BUDGET:
             return
         # A caller that bounds its unfinished requests sets no new peak, which hides growth near the budget.
-        if unfinished_count <= self._peak_count and len(self._requests) < self._resend_budget / 2:
+        if unfinished_count <= self._peak_count and waiting_count < self._resend_budget / 2:
             return
         self._peak_count = unfinished_count
         if now >= self._next_growth_time:
             self._next_growth_time = now + _GROWTH_INTERVAL
             # The backlog of one slow shard or node is small beside the confirmations, and waits longer.
-            is_large = 2 * len(self._requests) >= min(self._confirmation_count, self._resend_budget)
+            is_large = 2 * waiting_count >= min(self._confirmation_count, self._resend_budget)
             self._growth_count += _LARGE_GROWTH_WEIGHT if is_large else 1
+
+    def check_queue_lateness(self, request: Request, now: float) -> bool:
+        """Return whether `request`, which has had no effect and waits for the stream, must end."""
+        wait = now - request.first_send_time
+        self._has_long_wait |= now < self._hold_end and wait >= _LONG_WAIT
+        return self._is_overloaded(now) and wait >= _MAX_OVERLOAD_QUEUE_DELAY
 
     def exceeds_budget(self, unfinished_count: int, now: float) -> bool:
         is_used_up = len(self._requests) >= self._resend_budget or self._is_overloaded(now)

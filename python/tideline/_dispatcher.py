@@ -5,11 +5,13 @@ It holds the retry rule of docs/applications/retries.md, for both the blocking a
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 import weakref
 from collections import OrderedDict
 from collections.abc import Sequence
+from functools import partial
 
 from ._budget import PendingBudget, ResendPacer
 from ._endpoints import Endpoint, EndpointSet
@@ -190,12 +192,28 @@ class Dispatcher:
 
     def _queue_request(self, request: Request) -> None:
         self._queued_requests[request] = None
+        if request.counts.send_count == 0:
+            request.first_send_time = time.monotonic()
         if request.submission.kind is RequestKind.PIN_RENEWAL:
             self._queued_requests.move_to_end(request, last=False)
         # The requests of one iteration of the event loop share a batch.
         if not self._is_send_scheduled:
             self._is_send_scheduled = True
             asyncio.get_running_loop().call_soon(self.send_queued_requests)
+
+    def _end_late_queued_requests(self, refused: Request, now: float) -> None:
+        """A node that reads more slowly than requests arrive cannot refuse the surplus, which waits here."""
+        candidates = (
+            request
+            for request in self._queued_requests
+            if request.counts.abort_count == request.counts.send_count
+            and request.submission.kind is not RequestKind.PIN_RENEWAL
+        )
+        is_late = partial(self._resend_pacer.check_queue_lateness, now=now)
+        for request in list(itertools.takewhile(is_late, candidates)):
+            request.abort_reason, request.cause = refused.abort_reason, refused.cause
+            request.retry_after = refused.retry_after
+            self._end_unsettled(request, "the cluster is overloaded, and the node reads requests too slowly")
 
     def _queue_paced_requests(self) -> None:
         while True:
@@ -295,7 +313,8 @@ class Dispatcher:
         if request.abort_reason is AbortReason.OVERLOADED:
             counts.refusal_count += 1
             now = time.monotonic()
-            self._resend_pacer.record_refusal(len(self._active_requests), now)
+            self._resend_pacer.record_refusal(len(self._queued_requests), len(self._active_requests), now)
+            self._end_late_queued_requests(request, now)
             # A request that may have taken effect is always resent, because only that settles it.
             needs_budget = request.submission.allow_resend and counts.abort_count == counts.send_count
             # A pin would expire behind a backlog.

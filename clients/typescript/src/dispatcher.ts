@@ -32,6 +32,8 @@ export class Dispatcher {
   #lastTag = 0;
   #highestToken = EMPTY_BYTES;
   readonly #resendPacer: ResendPacer;
+  /** A request that an overload ends in the queue reports it. */
+  #lastRefusal: api.Answer | undefined;
   #isClosed = false;
 
   constructor(
@@ -71,6 +73,7 @@ export class Dispatcher {
     for (const endpoint of this.endpointSet.endpoints) this.#abandonStalledSends(endpoint, now);
     for (const request of this.#delayedRequests) if (now >= request.sendTime) this.#resendRequest(request, now);
     this.sendQueuedRequests(now);
+    this.#endLateQueuedRequests(now);
     return !isIdle;
   }
 
@@ -152,6 +155,16 @@ export class Dispatcher {
     for (const request of this.#requests) {
       if (request.deadline <= now) this.interruptRequest(request, "the timeout passed");
       else this.#nextExpiryTime = Math.min(this.#nextExpiryTime, request.deadline);
+    }
+  }
+
+  /** A node that reads the stream more slowly than requests arrive cannot refuse the surplus, which waits here. */
+  #endLateQueuedRequests(now: number): void {
+    for (const request of this.#queuedRequests) {
+      if (request.abortCount < request.sendCount) continue;
+      if (!this.#resendPacer.checkQueueLateness(request, now)) return;
+      request.lastFailure = this.#lastRefusal;
+      this.interruptRequest(request, "the cluster is overloaded, and the node reads requests too slowly");
     }
   }
 
@@ -254,7 +267,10 @@ export class Dispatcher {
     if (answer.outcome === Outcome.ABORTED) request.abortCount++;
     const isRefused = answer.abortReason === AbortReason.OVERLOADED;
     const waitingCount = this.#delayedRequests.size;
-    if (isRefused) this.#resendPacer.recordRefusal(waitingCount, this.#requests.size, now);
+    if (isRefused) {
+      this.#lastRefusal = answer;
+      this.#resendPacer.recordRefusal(waitingCount + this.#queuedRequests.size, this.#requests.size, now);
+    }
     // A request that may have taken effect is always resent, because only that settles it.
     const needsBudget = isRefused && request.abortCount === request.sendCount && !request.isPinRenewal;
     if (answer.cause === api.Cause.CAUSE_SNAPSHOT_EXPIRED && request.readMode === Mode.PINNED) {

@@ -19,6 +19,8 @@ const OVERLOAD_HOLD_MS = 500;
  * A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
  */
 const RENEWAL_MS = 3000;
+/** A shorter wait for the stream is normal between two writes. */
+const MAX_OVERLOAD_QUEUE_DELAY_MS = 50;
 /** With such a budget, the caller prefers to wait in an overload too. */
 const MIN_UNLIMITED_BUDGET = 1_000_000;
 
@@ -50,6 +52,12 @@ export class ResendPacer {
     if (abortCount !== sendCount) return false;
     this.#hasLongWait ||= now - startTime >= LONG_WAIT_MS;
     return this.#isOverloaded(now) || deadline - now < Math.min(1000, (deadline - startTime) / 4);
+  }
+
+  /** Returns whether a request that has had no effect, and waits for the stream, must end. */
+  checkQueueLateness({ startTime }: Request, now: number): boolean {
+    this.#hasLongWait ||= now < this.#holdEnd && now - startTime >= LONG_WAIT_MS;
+    return this.#isOverloaded(now) && now - startTime >= MAX_OVERLOAD_QUEUE_DELAY_MS;
   }
 
   exceedsBudget(waitingCount: number, unfinishedCount: number, now: number): boolean {

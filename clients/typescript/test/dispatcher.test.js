@@ -1,5 +1,6 @@
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
+const Long = require("long");
 const { api } = require("../dist/api");
 const { Dispatcher } = require("../dist/dispatcher");
 const { EndpointSet, isProbeTag } = require("../dist/endpoints");
@@ -119,4 +120,30 @@ test("the renewal of a pin passes the backlog", () => {
   simulation.dispatcher.submitRequest(renewal, 60_000, simulation.now);
   simulation.advanceTime(50, false);
   assert.deepEqual([write.sendCount, renewal.sendCount], [0, 1]);
+});
+
+test("an overload ends the requests that wait for the stream", () => {
+  const simulation = new Simulation();
+  const { dispatcher, endpointSet } = simulation;
+  simulation.advanceTime(1000, true);
+  simulation.transferTime = 60_000;
+  for (let count = 0; count < 1000; count++) simulation.submitWrite();
+  simulation.advanceTime(10, false);
+  simulation.isBlocked = true;
+  const queued = simulation.submitWrite();
+  const { ABORTED, COMMITTED } = api.Outcome;
+  const refusal = { outcome: ABORTED, abortReason: api.AbortReason.OVERLOADED, cause: api.Cause.CAUSE_WORKER_QUEUE };
+  for (let tick = 0; tick < 450; tick++) {
+    assert.ok(tick >= 300 || !queued.lastFailure);
+    for (let count = 0; count < 5; count++) simulation.submitWrite();
+    simulation.advanceTime(10, false);
+    for (const fields of [{ outcome: COMMITTED }, refusal]) {
+      const [tag] = endpointSet.current.sends.keys();
+      const answer = new api.Answer({ ...fields, tag: Long.fromNumber(tag) });
+      dispatcher.handleAnswers(endpointSet.current, [answer], simulation.now);
+    }
+  }
+  assert.deepEqual([queued.sendCount, queued.lastFailure?.cause], [0, refusal.cause]);
+  // Only 450 requests were refused.
+  assert.ok(simulation.outcomes.filter((outcome) => outcome === "aborted").length > 2000);
 });

@@ -41,6 +41,8 @@ final class Dispatcher {
   private long lastTag;
   private ByteString highestToken = ByteString.EMPTY;
   private final ResendPacer resendPacer;
+  /** A request that an overload ends in the queue reports it. */
+  private Answer lastRefusal;
 
   Dispatcher(EndpointSet endpointSet, int resendBudget) {
     this.endpointSet = endpointSet;
@@ -79,6 +81,7 @@ final class Dispatcher {
         resendRequest(request, now);
     }
     sendQueuedRequests(now);
+    endLateQueuedRequests(now);
     return !isIdle;
   }
 
@@ -151,6 +154,18 @@ final class Dispatcher {
       } else {
         nextExpiryTime = Math.min(nextExpiryTime, request.deadline);
       }
+    }
+  }
+
+  /** A node that reads the stream more slowly than requests arrive cannot refuse the surplus, which waits here. */
+  private void endLateQueuedRequests(double now) {
+    List<Request> lateRequests = queuedRequests.stream()
+                                     .filter(request -> request.abortCount == request.sendCount)
+                                     .takeWhile(request -> resendPacer.checkQueueLateness(request, now))
+                                     .toList();
+    for (Request request : lateRequests) {
+      request.lastAnswer = lastRefusal;
+      interruptRequest(request, "the cluster is overloaded, and the node reads requests too slowly");
     }
   }
 
@@ -255,8 +270,10 @@ final class Dispatcher {
     if (answer.getOutcome() == Outcome.ABORTED)
       request.abortCount++;
     boolean isRefused = answer.getAbortReason() == AbortReason.OVERLOADED;
-    if (isRefused)
-      resendPacer.recordRefusal(delayedRequests.size(), requests.size(), now);
+    if (isRefused) {
+      lastRefusal = answer;
+      resendPacer.recordRefusal(delayedRequests.size() + queuedRequests.size(), requests.size(), now);
+    }
     // A request that may have taken effect is always resent, because only that settles it.
     boolean needsBudget = isRefused && request.abortCount == request.sendCount && !request.isPinRenewal();
     boolean isPinned = request.message.getReadOptions().getMode() == ReadOptions.Mode.PINNED;

@@ -21,6 +21,8 @@ final class ResendPacer {
   private static final double OVERLOAD_HOLD_MS = 500;
   // A pause of the refusals may not have been its end, so for this long after an overload, growth for 0.5 s renews it.
   private static final double RENEWAL_MS = 3000;
+  /** A shorter wait for the stream is normal between two writes. */
+  private static final int MAX_OVERLOAD_QUEUE_DELAY_MS = 50;
   /** With such a budget, the caller prefers to wait in an overload too. */
   private static final int MIN_UNLIMITED_BUDGET = 1_000_000;
 
@@ -50,6 +52,12 @@ final class ResendPacer {
     hasLongWait |= now - request.startTime >= LONG_WAIT_MS;
     return request.abortCount == request.sendCount
         && (isOverloaded(now) || request.deadline - now < Math.min(1000, (request.deadline - request.startTime) / 4));
+  }
+
+  /** Returns whether a request that has had no effect, and waits for the stream, must end. */
+  boolean checkQueueLateness(Request request, double now) {
+    hasLongWait |= now < holdEnd && now - request.startTime >= LONG_WAIT_MS;
+    return isOverloaded(now) && now - request.startTime >= MAX_OVERLOAD_QUEUE_DELAY_MS;
   }
 
   boolean exceedsBudget(int waitingCount, int unfinishedCount, double now) {

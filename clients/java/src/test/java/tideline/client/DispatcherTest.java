@@ -12,7 +12,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.junit.Test;
+import tideline.v1.AbortReason;
 import tideline.v1.Answer;
+import tideline.v1.Cause;
 import tideline.v1.ExecuteBatch;
 import tideline.v1.Outcome;
 import tideline.v1.ReadOptions;
@@ -103,6 +105,31 @@ public final class DispatcherTest {
     dispatcher.submitRequest(renewal);
     advanceTime(50, false);
     assertEquals(List.of(0, 1), List.of(write.sendCount, renewal.sendCount));
+  }
+
+  @Test
+  public void overloadEndsRequestsThatWaitForTheStream() {
+    advanceTime(1000, true);
+    transferTime = 60_000;
+    for (int count = 0; count < 1000; count++) submitWrite();
+    advanceTime(10, false);
+    isBlocked = true;
+    Request queued = submitWrite();
+    var refusal = Answer.newBuilder()
+                      .setOutcome(Outcome.ABORTED)
+                      .setAbortReason(AbortReason.OVERLOADED)
+                      .setCause(Cause.CAUSE_WORKER_QUEUE);
+    for (int tick = 0; tick < 450; tick++) {
+      assertTrue(tick >= 300 || !queued.future.isDone());
+      for (int count = 0; count < 5; count++) submitWrite();
+      advanceTime(10, false);
+      for (var answer : List.of(Answer.newBuilder().setOutcome(Outcome.COMMITTED), refusal)) {
+        answer.setTag(endpointSet.current.sends.keySet().iterator().next());
+        dispatcher.handleAnswers(endpointSet.current, List.of(answer.build()), now);
+      }
+    }
+    assertEquals(0, queued.sendCount);
+    assertTrue(queued.future.getNow(null) instanceof Result.Aborted aborted && aborted.cause() == refusal.getCause());
   }
 
   @Test
