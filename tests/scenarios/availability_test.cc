@@ -218,6 +218,26 @@ TEST_F(StarvedNodes, LeaderReturnsLessOftenToANodeThatIsSlowOnlyWhileItLeads) {
   EXPECT_EQ(get_counters().handovers, before.handovers + 9);
 }
 
+TEST_F(StarvedNodes, LeaderOnABusyNodeDoesNotReturnToAStarvedHome) {
+  const Counters before = get_counters();
+  starve_node(kVirginia);
+  run_for(5s);
+  const NodeId leader = cluster_->find_leader(kVirginia);
+  ASSERT_NE(leader, kVirginia);
+  for (int round = 0; round < 3; ++round) {
+    starve_node(kVirginia);
+    for (Duration elapsed{0}; elapsed < 5s; elapsed += 37ms) {
+      get_node(leader).set_paused(true);
+      run_for(35ms);
+      get_node(leader).set_paused(false);
+      run_for(2ms);
+    }
+  }
+  EXPECT_EQ(get_counters().handovers, before.handovers + 1);
+  run_for(8s);
+  EXPECT_EQ(cluster_->find_leader(kVirginia), kVirginia);
+}
+
 TEST_F(StarvedNodes, LeaderMovesAlthoughItsDelayFallsJustBelowTheLimit) {
   const auto is_late = [&] {
     const WorkerStatus status = get_node(kVirginia).get_worker_statuses().front();

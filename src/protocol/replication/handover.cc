@@ -123,7 +123,7 @@ FollowerLink* Handover::choose_target() const {
         context_.cluster_view.get_round_trip(link.get_node()) + 2 * context_.options.heartbeat_interval;
     const bool returns_home =
         link.get_node() == home && !is_pinned_ && context_.clock.now >= return_time_.value_or(Time::max()) &&
-        !HeartbeatDelay::is_much_slower(link.get_heartbeat_delay(), delay, HeartbeatDelay::kSlowDelay / 4);
+        !HeartbeatDelay::prevents_return(link.get_heartbeat_delay(), delay);
     if (returns_home || context_.is_stopping || (must_leave && is_status_current && !is_also_delayed(link)))
       return &link;
   }
