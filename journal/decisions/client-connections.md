@@ -117,3 +117,15 @@ complete nothing, such as window updates, end the polling early; the larger limi
 ## Separate machines
 
 On one machine, the nodes and the generators compete for cores. The question for five servers and five generator machines of 8 cores each: is the target met if both sides have spare cores, and with how many front-end threads?
+
+**These machines cannot answer it, and the target is still missed.** Their tunnels have one thread, which delivered about 250,000 small UDP datagrams a second in one direction. The target needs 300,000 packets a second at each node, besides its peers' traffic.
+These are single runs without TLS, with four front-end threads and four generators a site. The latencies are the provisional p99 of the last seconds of one generator at each site, in ms. The runs were not audited.
+
+| Offered per second | Connections a site | p99 | Cores of a server: tunnel; front end |
+|---|---|---|---|
+| 250,000 | 4 | 6 to 13, and up to 52 on a generator machine with steal time | 0.6-0.8; 0.6-0.8 |
+| 50,000 | 2,000 | 8 to 59, and up to 205 on that machine | 0.9; 1.9-2.1 |
+| 100,000 | 2,000 | 32 to 2,523 | 0.9-1.0; 2.3-2.5 |
+| 250,000 | 2,000 | Most requests timed out after 5 s | 0.9-1.0; 1.2-2.1 |
+
+So the front ends had spare cores while the tunnels had none. The next attempt needs real interfaces, or the front end on a plain HTTP/2 library, which would also save the window updates.

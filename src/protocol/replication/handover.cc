@@ -121,9 +121,9 @@ FollowerLink* Handover::choose_target() const {
     const bool is_status_current =
         replica_.health.get_impaired_duration(context_.clock.now) >=
         context_.cluster_view.get_round_trip(link.get_node()) + 2 * context_.options.heartbeat_interval;
-    const bool returns_home =
-        link.get_node() == home && !is_pinned_ && context_.clock.now >= return_time_.value_or(Time::max()) &&
-        !HeartbeatDelay::prevents_return(link.get_heartbeat_delay(), delay);
+    const bool returns_home = link.get_node() == home && !is_pinned_ &&
+                              context_.clock.now >= return_time_.value_or(Time::max()) &&
+                              !HeartbeatDelay::prevents_return(link.get_heartbeat_delay(), delay);
     if (returns_home || context_.is_stopping || (must_leave && is_status_current && !is_also_delayed(link)))
       return &link;
   }

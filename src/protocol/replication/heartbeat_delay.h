@@ -29,7 +29,8 @@ class HeartbeatDelay {
   // True if a leader with `other_delay` must not return to a home with `delay`. The limits are below those of
   // is_still_slower, or the leader would soon leave again.
   static bool prevents_return(Duration delay, Duration other_delay) {
-    return is_much_slower(delay, other_delay, kSlowDelay / 4) || (delay > kSlowDelay / 2 && delay > 2 * other_delay);
+    return is_much_slower(delay, other_delay, kSlowDelay / 4) ||
+           (delay > kSlowDelay / 2 && delay > 2 * other_delay);
   }
 
   // The heartbeats alone would miss pauses with their own period, such as those of a cgroup's CPU quota.
