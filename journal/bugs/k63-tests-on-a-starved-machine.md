@@ -31,6 +31,9 @@ The rolling restart's promise holds only while the disks and the CPU keep up, an
 - The rolling restart has `RUN_SERIAL`, with its load, limits and assertions unchanged. That makes `make test` longer by the test's own time.
   Load from outside CTest can still fail it.
 
+`MonitoringTest.NodeWithoutAQuorumIsNotServingUntilItReturns` later failed on a saturated machine. Load alone did not repeat that in 28 runs. Stopping the process for 0.6 or 0.9 s, with 50 ms between the stops, did:
+its setup waited until every shard was led at its home, and each stall caused elections. It now waits for any leaders. Its assertions on health are unchanged.
+
 ## A disk leak that this release does not have
 
 A note on later, unmerged work named a disk leak. There, `VersionSet::commit_version` dropped expired tables from the version that it was given, and marked only those

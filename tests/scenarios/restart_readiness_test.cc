@@ -1,6 +1,4 @@
 // Whether a node has caught up, and whether its shards can spare it.
-#include <ranges>
-
 #include "scenarios/scenario.h"
 
 namespace tideline::sim {
@@ -67,10 +65,7 @@ TEST_F(RestartReadinessScenario, StopJustAfterTheCrashOfAPeerWaits) {
 TEST_F(RestartReadinessScenario, NodesDoNotWaitIfAllAreStoppedTogether) {
   wait_until([&] { return are_all_nodes_ready(); });
   for (NodeId node = 0; node < kSiteCount; ++node) stop_when_allowed(node);
-  wait_until([&] {
-    return std::ranges::none_of(std::views::iota(0, int{kSiteCount}),
-                                [&](NodeId node) { return get_node(node).is_running(); });
-  });
+  for (NodeId node = 0; node < kSiteCount; ++node) wait_until([&] { return !get_node(node).is_running(); });
 }
 
 TEST_F(RestartReadinessScenario, NodesStayReadyUnderLoadAndDuringAHandover) {

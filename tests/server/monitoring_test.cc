@@ -77,7 +77,14 @@ TEST_F(HealthRuleTest, CountsTheWaitForAnUnresponsiveWorker) {
 
 TEST(MonitoringTest, NodeWithoutAQuorumIsNotServingUntilItReturns) {
   TestCluster cluster({.election_timeout = ProtocolOptions().election_timeout});
-  cluster.start_all_nodes();
+  // On a stalling machine, the shards do not stay at their homes, for which start_all_nodes would wait.
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) cluster.start_node(node);
+  ASSERT_TRUE(wait_until([&] {
+    const v1::NodeStatus status = cluster.get_status(0);
+    const auto has_leader = [](const v1::ShardView& view) { return !view.leader().empty(); };
+    return status.state() == v1::NodeStatus::SERVING && status.outage() == v1::NodeStatus::NO_OUTAGE &&
+           std::ranges::all_of(status.shards(), has_leader);
+  }));
   const auto health = grpc::health::v1::Health::NewStub(cluster.connect_to_node(0));
   const auto context = make_context();
   const auto watch = health->Watch(context.get(), {});
@@ -92,7 +99,8 @@ TEST(MonitoringTest, NodeWithoutAQuorumIsNotServingUntilItReturns) {
   EXPECT_EQ(cluster.get_status(0).outage(), v1::NodeStatus::NO_SHARD_AVAILABLE);
   EXPECT_EQ(fetch_metric(cluster, 0, "is_serving"), 0);
   EXPECT_EQ(fetch_metric(cluster, 0, "outage{cause=\"no_shard_available\"}"), 1);
-  cluster.start_all_nodes();
+  cluster.start_node(1);
+  cluster.start_node(2);
   EXPECT_EQ(read_status(), HealthCheckResponse::SERVING);
   EXPECT_EQ(fetch_metric(cluster, 0, "is_serving"), 1);
 }
