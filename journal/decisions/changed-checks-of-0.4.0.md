@@ -90,6 +90,16 @@ This reader, also a model, had written none of the following changes. A verdict 
 | The removal of `append_exceeds_budget.py` | **As strict about memory,** and its replacement demands a commit. But the script's own transaction is now rejected: the fix lowered a limit, with an upgrade step. |
 | The fixtures start with 256 MiB instead of 64 | **As strict.** That is the upgrade step. Their data and assertions are the same. |
 | Issue 61 is listed as a limit | **No check changed,** and nothing was fixed. Its script still runs, and is expected to fail. |
+| `DeletesNoInstantAfter…Jumped`, `test_random_faults.py` | **Stricter.** Both jumps remain. The seeds keep their faults, and add wrong clocks, a failing archive and one more restore. |
+| The two tests of the status on S3 | **As strict.** The full check now needs `--full`, and the default must call the instants that it skips unchecked. |
+| `test_reports_a_gap_after_the_nodes_have_truncated_their_logs` | **The old setup was wrong:** three seconds of load need not truncate the logs. It now writes until they are gone. The assertions are the same. |
+| `ForeignTopologyTest`, `ChangeWithoutAQuorumOfShardZero…`, the second restore with one id | **As strict or stricter.** The former case remains for clusters without an incarnation. The restore is accepted instead of refused, but the first one's tokens, cursors and archive are refused. |
+| `RequestIsRepeatedUntilItIsAcknowledged` | **Narrower, and restored.** Version 5 now refuses that request, and the test had dropped the encoding of a split in that version. The test of the refusal has it again. |
+| `initialize_cluster_again` in `test_import.py` | **As strict** for clusters of 0.3.0, which it imitates by editing a token. No test covers the unedited file. In one run, a finished import wrote its rows again after a second `init`, as it should. |
+| `ResendsOncePerConfirmationAfterRefusalsEnd`, with 2,000 in flight instead of 256 | **A change of the product.** A new test checks each step of the growing exemption, and its return to 256. |
+| `test_restore_keeps_the_grants_and_revocations`; `restart.v5.txt` | **As strict.** The error must still name the serial, and the released bytes are unchanged. |
+| `NodeWithoutAQuorumIsNotServingUntilItReturns` | **The old setup was wrong** to wait for the homes, which the test does not need. The assertions are the same. |
+| `NodesDoNotWaitIfAllAreStoppedTogether` | **Looser by accident, and restored.** A change for clang 14 had given each node its own timeout. |
 
 ### Earlier changes without a reader
 

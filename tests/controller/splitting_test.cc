@@ -128,6 +128,7 @@ TEST(Splitting, RequestIsRefusedBeforeTheUpgradeIsFinalized) {
   EXPECT_EQ(topology.shards.size(), kShardCount);
   // The controller's splits and those of one partition need no mark.
   EXPECT_TRUE(split_shard(topology, 2).ok() && split_partition(topology, "shop").ok());
+  EXPECT_EQ(decode_topology(encode(topology)), topology);
 }
 
 TEST(Splitting, CanBeSwitchedOff) {

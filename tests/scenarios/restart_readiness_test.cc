@@ -65,7 +65,7 @@ TEST_F(RestartReadinessScenario, StopJustAfterTheCrashOfAPeerWaits) {
 TEST_F(RestartReadinessScenario, NodesDoNotWaitIfAllAreStoppedTogether) {
   wait_until([&] { return are_all_nodes_ready(); });
   for (NodeId node = 0; node < kSiteCount; ++node) stop_when_allowed(node);
-  for (NodeId node = 0; node < kSiteCount; ++node) wait_until([&] { return !get_node(node).is_running(); });
+  wait_until([&] { return std::ranges::none_of(cluster_->get_nodes(), &SimulatedNode::is_running); });
 }
 
 TEST_F(RestartReadinessScenario, NodesStayReadyUnderLoadAndDuringAHandover) {
