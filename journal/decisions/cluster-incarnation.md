@@ -23,11 +23,18 @@ An archive records the value as a trailing field of its object `cluster`, so tha
 
 - A node that is rebuilt while no peer answers derives its topology from the cluster file, like a migrated one. It would have refused valid tokens as foreign. Such a node now waits for a peer's topology, or for a peer that has derived its own too.
 - `feed --from TIME` and `chaos` made tokens from the cluster id. They now ask `Describe`. A wildcard incarnation was the alternative, but archivers of 0.3.0 would refuse it during an upgrade.
-- A node that has never learned the value cannot judge an offered topology, so it waits for shard 0 or for an original peer. It has served no client.
+- A node that has never learned the value cannot judge an offered topology, so it waits for shard 0. It has served no client.
+
+## Two regressions, found by a tester (a model)
+
+- Two nodes of a site that were rebuilt together took each other's derived topology for a migration, and refused valid tokens. One such node made its archiver refuse valid cursors.
+  A node now also needs an intact replica or an answer of shard 0, and withholds a derived topology from its callers until then. `TopologyTest.NodesThatWereRebuiltTogetherWithoutPeersWaitForTheTopology`.
+- New nodes adopted the old incarnation from a peer that still had the earlier cluster's directory. They now take it only from shard 0. `ForeignTopologyTest.NewNodeTakesNoIncarnationFromAPeer`.
+  The exception is a peer's topology with added nodes, without which a node that starts late might never reach shard 0. So an old directory with added nodes can still mislead a node at its first start.
 
 ## Cost
 
-- The first start takes one strict read and one write on shard 0 longer, and no shard serves until shard 0 has had a quorum once. Later starts do not wait.
+- The first start takes one strict read and one write on shard 0 longer, and a node that `init` or `restore` has created serves only once it has reached shard 0. Later starts do not wait.
 - A migrated cluster's node, until the topology first changes, serves only once it has heard one peer.
 - Two clusters that earlier releases have both created with one id still cannot be told apart.
 - An archiver that starts before its nodes compares the archive's value only at its next poll of the topology, and a spool does not record one.

@@ -299,7 +299,8 @@ std::map<std::string, TopologyReport> TopologyClient::poll_nodes() {
       last_error_ =
           fmt::format("{} belongs to cluster {}, not {}", address, report->cluster_id, config_.cluster_id);
     } else if (!report->topology && report->version >= min_version) {
-      last_error_ = fmt::format("{} has a topology that this release cannot decode", address);
+      last_error_ = address + (report->version == 0 ? " has yet to learn the topology"
+                                                    : " has a topology that this release cannot decode");
     } else {
       if (!topology_ || report->version > topology_->version) topology_ = report->topology;
       reports[address] = *report;

@@ -259,6 +259,53 @@ TEST_F(TopologyTest, TokenOfAnEarlierClusterWithTheSameIdIsRefused) {
   }
 }
 
+TEST_F(ForeignTopologyTest, NewNodeTakesNoIncarnationFromAPeer) {
+  cluster_.start_node(1);
+  const Topology initial = fetch_topology();
+  cluster_.stop_node(1);
+  const ClusterConfig& config = cluster_.get_config();
+  Topology foreign = initial;
+  foreign.version = initial.get_next_version();
+  foreign.incarnation = 7;
+  // Node 2 stands for a node with the directory of an earlier cluster.
+  throw_on_error(
+      write_topology_file(config.nodes[2].data_directory, config.cluster_id, {kVersion6, foreign}));
+  cluster_.start_node(2);
+  cluster_.start_node(1);
+  cluster_.start_node(0);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(1).state() == v1::NodeStatus::SERVING; }));
+  EXPECT_NE(describe_cluster(1).incarnation(), foreign.incarnation);
+}
+
+TEST_F(TopologyTest, NodesThatWereRebuiltTogetherWithoutPeersWaitForTheTopology) {
+  cluster_.start_all_nodes();
+  const uint32_t incarnation = describe_cluster(0).incarnation();
+  cluster_.stop_all_nodes();
+  for (const NodeId node : {1, 2}) {
+    std::filesystem::remove_all(cluster_.get_config().nodes[node].data_directory);
+    throw_on_error(declare_data_lost(cluster_.get_config(), node, /*fetch_topology=*/{}));
+    cluster_.start_node(node);
+  }
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(1).outage() != v1::NodeStatus::NO_OUTAGE; }));
+  EXPECT_EQ(cluster_.get_status(1).state(), v1::NodeStatus::STARTING);
+  EXPECT_FALSE(client_.find_topology());
+  cluster_.start_node(0);
+  EXPECT_TRUE(wait_until([&] { return describe_cluster(1).incarnation() == incarnation; }));
+}
+
+TEST_F(TopologyTest, MigratedNodesServeWithTheirDerivedTopology) {
+  cluster_.initialize_nodes({.newest = kVersion5});
+  cluster_.start_all_nodes();
+  cluster_.stop_all_nodes();
+  for (const NodeConfig& node : cluster_.get_config().nodes) {
+    for (const char* name : {"topology", "data/topology"})
+      std::filesystem::remove(node.data_directory / name);
+  }
+  cluster_.start_all_nodes();
+  EXPECT_EQ(describe_cluster(0).incarnation(), kLegacyIncarnation);
+  EXPECT_EQ(client_.fetch_topology().version, 0);
+}
+
 TEST_F(TopologyTest, NodeThatWasRebuiltWithoutPeersServesOnlyOnceItKnowsTheIncarnation) {
   cluster_.start_all_nodes();
   const uint32_t incarnation = describe_cluster(0).incarnation();

@@ -54,9 +54,9 @@ void TopologyAnnouncer::offer_topology(const Topology& topology, const Topology:
   }
   const absl::StatusOr<TopologyReport> report =
       fetch_topology_report(channel, /*min_version=*/0, kCallTimeout);
-  if (!report.ok() || report->cluster_id != config.cluster_id || !report->topology ||
-      report->topology->find_node(own_name) != kNoNode)
-    return;
+  if (!report.ok() || report->cluster_id != config.cluster_id) return;
+  // A peer withholds a topology of version 0 that it has not accepted.
+  if (report->topology ? report->topology->find_node(own_name) != kNoNode : report->version > 0) return;
   v1::OfferTopologyRequest request;
   request.set_cluster_id(config.cluster_id);
   request.set_topology(encode(topology));

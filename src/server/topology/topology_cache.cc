@@ -8,6 +8,15 @@
 #include "server/logging.h"
 
 namespace tideline {
+namespace {
+
+// A peer may have the directory of an earlier cluster, so a new node takes its incarnation from shard 0. But
+// it cannot reach a leader of shard 0 on a node that it does not know.
+bool may_adopt_from_peer(const Topology& present, const Topology& offered) {
+  return present.incarnation != kUnknownIncarnation || offered.nodes.size() > present.nodes.size();
+}
+
+}  // namespace
 
 TopologyCache::TopologyCache(std::filesystem::path data_directory, std::string cluster_id,
                              const Topology& topology, const ClusterVersions& versions, Listener listener)
@@ -91,7 +100,9 @@ void TopologyCache::adopt_offers(const std::stop_token& stop_token) {
     const std::string bytes = std::exchange(offer_, std::nullopt).value();
     lock.unlock();
     const std::optional<Topology> topology = decode_topology(bytes);
-    const std::string error(topology ? adopt_topology(*topology).message() : "this release cannot decode it");
+    std::string error = topology ? "" : "this release cannot decode it";
+    if (topology && may_adopt_from_peer(*get_topology(), *topology))
+      error = std::string(adopt_topology(*topology).message());
     // The peers repeat their offers.
     if (!error.empty() && error != last_error)
       spdlog::error("cannot adopt the topology of a peer: {}", error);

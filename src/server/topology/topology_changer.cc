@@ -14,6 +14,13 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 // Also bounds how long the destructor waits.
 constexpr Duration kActivationTimeout = std::chrono::seconds(5);
 
+bool has_intact_replica(NodeRuntime& runtime) {
+  const auto workers = runtime.collect_worker_statuses();
+  return workers.ok() && std::ranges::any_of(*workers, [](const WorkerStatus& worker) {
+           return !std::ranges::all_of(worker.replicas, &ReplicaStatus::is_recovering);
+         });
+}
+
 }  // namespace
 
 TopologyChanger::TopologyChanger(NodeRuntime& runtime) : runtime_(runtime) {
@@ -91,9 +98,11 @@ void TopologyChanger::learn_incarnation(const std::stop_token& stop_token) {
     if (runtime_.get_current_topology()->incarnation == kUnknownIncarnation) {
       // Any update stores an incarnation if shard 0 has none.
       read_stored_topology(read_monotonic_clock() + kActivationTimeout).IgnoreError();
-    } else if (runtime_.get_peer_exchange().has_peer_with_derived_topology()) {
-      // Any other peer sends its topology. This one is from a migration, and the cluster has stored none
-      // since.
+    } else if (runtime_.get_peer_exchange().has_peer_with_derived_topology() &&
+               (has_intact_replica(runtime_) ||
+                read_stored_topology(read_monotonic_clock() + kActivationTimeout).ok())) {
+      // Any other peer sends its topology. Two nodes have derived theirs after a migration, or because both
+      // were rebuilt without peers, which leaves no intact replica.
       runtime_.accept_incarnation();
     }
     std::this_thread::sleep_for(kRetryDelay);
