@@ -9,12 +9,14 @@
 **Fix.** On SIGTERM a node announces a stop request in its reports, and counts a peer only once that has acknowledged it. Of two nodes with a request, the lower id goes first, and the other waits for its return.
 A crashed peer acknowledges nothing, so a stop just after a crash waits too. If all members of a shard have a request, none waits, because the operator is stopping the cluster.
 
+A tester (a model) showed that 0.7 s without reports ended the wait, because no peer seemed to run. A peer that has run since the request now counts until it stops too.
+
 | Option | Why not |
 |---|---|
 | A lock on shard 0 | A stop would depend on a shard that it does not touch, and a holder that never returns needs a lease. |
 | Report "not ready" at SIGTERM, and wait a fixed time | It needs no new field, but trusts a delay. Stopping a whole cluster with SIGTERM would take 20 s. |
 
-**Tests.** In `RestartReadinessScenario`: `TwoNodesOfAShardStopOneAfterTheOther`, `StopJustAfterTheCrashOfAPeerWaits` and `NodesDoNotWaitIfAllAreStoppedTogether`.
+**Tests.** In `RestartReadinessScenario`: `TwoNodesOfAShardStopOneAfterTheOther`, `StopJustAfterTheCrashOfAPeerWaits`, `SilenceOfThePeersDoesNotEndTheWaitOfAStop` and `NodesDoNotWaitIfAllAreStoppedTogether`.
 
 **Cost.** Each SIGTERM takes a round trip and up to two heartbeats longer, while the node serves. Two fields of cluster version 6, so it applies after `finalize-upgrade`.
 

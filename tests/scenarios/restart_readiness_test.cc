@@ -62,6 +62,15 @@ TEST_F(RestartReadinessScenario, StopJustAfterTheCrashOfAPeerWaits) {
   }
 }
 
+TEST_F(RestartReadinessScenario, SilenceOfThePeersDoesNotEndTheWaitOfAStop) {
+  get_node(kVirginia).crash_process();
+  run_for(5s);
+  get_node(kOregon).request_stop();
+  for (const NodeId node : {kFrankfurt, kTokyo, kSingapore}) get_node(node).set_paused(true);
+  run_for(2s);
+  EXPECT_GT(count_needed_replicas(kOregon), 0);
+}
+
 TEST_F(RestartReadinessScenario, NodesDoNotWaitIfAllAreStoppedTogether) {
   wait_until([&] { return are_all_nodes_ready(); });
   for (NodeId node = 0; node < kSiteCount; ++node) stop_when_allowed(node);

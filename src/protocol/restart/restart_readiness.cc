@@ -86,10 +86,12 @@ bool RestartReadiness::is_needed(ShardId shard) const {
   size_t stopping_count = 0;
   for (const auto& [node, peer] : entry->second.peers) {
     if (std::ranges::count(members, node) == 0) continue;
-    stopping_count += peer.is_stop_requested && peer.expiry_time > stop_request_time_.value_or(Time::max());
-    if (now_ >= peer.expiry_time) continue;
-    ++running_count;
-    ready_count += will_keep_serving(node, peer) ? 1 : 0;
+    const bool has_run_since_request = peer.expiry_time > stop_request_time_.value_or(Time::max());
+    const bool is_current = now_ < peer.expiry_time;
+    stopping_count += has_run_since_request && peer.is_stop_requested;
+    // A short silence of the last running peer must not end the wait.
+    running_count += is_current || (has_run_since_request && !peer.is_stop_requested);
+    ready_count += is_current && will_keep_serving(node, peer);
   }
   return running_count > 0 && std::max(ready_count, stopping_count) < members.size() - 1;
 }
