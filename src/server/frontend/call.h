@@ -31,6 +31,8 @@ struct CallEnvironment {
   Time now;
   // From ServerLimits::read_timeout_clock.
   Time timeout_time;
+  // Streams must start no read, so that the thread gets to poll its sockets.
+  bool defers_reads = false;
   absl::flat_hash_map<Call*, std::unique_ptr<Call>> calls;
   // The calls to flush at the end of the iteration.
   std::vector<Call*> active_calls;

@@ -15,6 +15,9 @@ namespace {
 
 // Every call is flushed this often, which runs its timeouts.
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+// gRPC polls the sockets only while the queue is empty, and a stream with buffered messages keeps refilling it.
+// So while events stay unhandled, streams start no read in every second interval of this length.
+constexpr Duration kReadDeferralInterval = std::chrono::milliseconds(10);
 
 gpr_timespec get_past_deadline() { return gpr_inf_past(GPR_CLOCK_MONOTONIC); }
 
@@ -106,6 +109,8 @@ bool FrontendThread::poll_events() {
     has_unhandled_events_ = environment_.now >= deadline;
     if (has_unhandled_events_) break;
   }
+  if (!has_unhandled_events_) last_complete_poll_time_ = environment_.now;
+  environment_.defers_reads = (environment_.now - last_complete_poll_time_) / kReadDeferralInterval % 2 == 1;
   return has_events;
 }
 

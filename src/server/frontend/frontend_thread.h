@@ -34,6 +34,7 @@ class FrontendThread {
   bool is_alarm_pending_ = false;
   // The last poll ended at its deadline, so the thread must not sleep.
   bool has_unhandled_events_ = false;
+  Time last_complete_poll_time_;
   Time next_tick_;
   NodeState last_state_ = NodeState::kStarting;
   std::vector<Call*> flushed_calls_;

@@ -191,6 +191,7 @@ class StreamCall final : public Call, private AnswerSink {
     }
     release_batch();
     if (state_ != State::kOpen || is_reading_ || should_pause()) return;
+    if (environment_.defers_reads) return schedule_flush();
     is_reading_ = true;
     stream_.Read(&read_buffer_, begin_operation(CallEvent::kRead));
   }
