@@ -7,10 +7,11 @@ Unless stated, these ran on a shared machine with a load average of 130 to 300 o
 Two runs had 370 and 535 ms, against a limit of 300. The slowest deposits arrive with the loader's first 50 transactions. In the 350 ms of one such stall, the worker ran for 75 ms and the front end for 89, so both mostly waited for a core.
 On a quiet machine, the p99 was 93 and 79 ms, without a refusal. The script measures the machine; `FairQueueTest` and `SlowWorkers` test the shares without a clock.
 
-## `election_storm` misses its p99
+## `election_storm` misses its p99 on a busy machine
 
 There is no storm: the start took 1.0 elections per shard, and the p99 was 644 ms before the crash and 324 after it. The script gives 4,096 shards one worker per node, which then visits about 2,460 replicas at each heartbeat and at each of its peers' heartbeats.
-Without any request, that took 0.74 of a core, and no function had 6% of it. A deposit waits for several such iterations. **Not fixed:** idle shards would have to share one heartbeat, which changes the detection of failures.
+Without any request, that took 0.74 of a core, and no function had 6% of it. A deposit waits for several such iterations. On a quiet machine it passed, with a p99 of 125 ms before and after the crash.
+The idle cost remains. To remove it, idle shards would have to share one heartbeat, which changes the detection of failures.
 
 ## Floods
 
