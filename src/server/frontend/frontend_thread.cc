@@ -15,8 +15,8 @@ namespace {
 
 // Every call is flushed this often, which runs its timeouts.
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
-// gRPC polls the sockets only while the queue is empty, and a stream with buffered messages keeps refilling it.
-// So while events stay unhandled, streams start no read in every second interval of this length.
+// gRPC polls the sockets only while the queue is empty, and a stream with buffered messages keeps refilling
+// it. So while events stay unhandled, streams start no read in every second interval of this length.
 constexpr Duration kReadDeferralInterval = std::chrono::milliseconds(10);
 
 gpr_timespec get_past_deadline() { return gpr_inf_past(GPR_CLOCK_MONOTONIC); }
