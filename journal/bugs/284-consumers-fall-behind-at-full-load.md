@@ -1,19 +1,19 @@
-# Bug 284 (open): 24 consumers fall behind at 250,000/s, and an archiver exceeds 1 GiB
+# Bug 284: 24 consumers fall behind at 250,000/s, and an archiver exceeds 1 GiB
 
-**Found by** its developer (a model), with `scripts/benchmark_archive.py consumers --change-topology --duration 50` on 32 otherwise idle cores.
-The consumers share the feed, and use the archivers of all five sites. A node is added, another is drained, and five shards split. Every run passed its audit, and no consumer exited.
+**Found by** its developer (a model), with `scripts/benchmark_archive.py consumers --change-topology --duration 50` on 32 cores.
 
-| Figure, in three runs each | Target | Cold archivers | After a first consumer of 3 s |
-|---|---|---|---|
-| Highest lag of any consumer, in s | 5 | **56, 20, 13** | **23, 20, 18** |
-| Highest age of the newest restorable instant, in s | 10 | 7.6, 6.7, 6.9 | 6.2, 5.9, 5.8 |
-| Peak memory of an archiver, in MiB | 1,024 for the feed | **2,038, 1,250, 1,243** | **1,195, 1,174, 1,159** |
-| Descriptors of an archiver | 1,024 | 27, 27, 31 | 27, 27, 27 |
+**Symptom.** During a drain and a split, the last consumer lagged by 13 to 56 s, and an archiver had 1,159 to 2,038 MiB, in six runs. The targets are 5 s and 1,024 MiB.
 
-The memory is that of the whole process, so it includes the backup. At 5,000/s on a saturated machine, one run had a lag of at most 5.0 s, and 311 MiB.
+**Cause.** The first guess was that streams leave the shared transactions. Timers in an archiver on a saturated machine refuted that: the live reader itself fell behind, with no other reader running.
+Each of its steps visited every waiting transaction, under the mutex that all 64 decoding threads needed. That mutex was held for 60 to 95% of the time. As the backlog grew from 13 to 232 MiB, a step went from under 1 ms to about 40 ms,
+and the throughput fell from 97,000 to 15,000 transactions a second. So a delay grew by itself.
 
-**Cause.** Not traced. The first guess was that the consumers start before a cold archiver has shared transactions, but the last column refutes that as the only cause.
-There, the lag of the last consumer was 2 to 3 s when the topology began to change, and grew steadily, by up to half a second each second. The archivers used 670 to 710 CPU seconds in a run, the consumers 60 and the script 13.
-The likely cause is that a stream which leaves the shared 256 MiB decodes the whole log by itself, and so cannot return on a machine that also runs the cluster and its load. No run has separated that from a lack of cores, or from the drain.
+Two more costs took the cores that a recovery needs. Every stream decoded every transaction to find its share, which was 19% of the profile. And each stream that was behind decoded all shards by itself.
+The limit on memory counted about four fifths of what a transaction took, and omitted those that waited for a late shard.
 
-**Not fixed.** Streams that are behind by similar amounts could share one reader. The bug has no test, because it needs the full load.
+**Fix.** See [the decision](../decisions/feed-at-full-size.md#keeping-up).
+
+**Test.** `AssemblerTest.TheWorkForAStepDoesNotGrowWithTheBacklog` takes 0.3 s. The earlier assembler needed 10 s for the first 1,000 of its 300,000 steps.
+Also `CatchUpPoolTest`, and `BatchBuilderTest.ThePartitionMaskHidesNoChangeFromItsConsumer`.
+
+**Cost.** A stream may wait while a shared reader decodes up to 5 s of log before its cursor. If that reader fails, the stream searches again.

@@ -25,7 +25,7 @@ A week was then emulated by its latency: 256 real shards with real round trips o
 | 20, the worst case | 1 | 7.0, 6.8 and 6.8 s |
 | 4 | 8 | 8.7 s |
 
-The target is 10 s. Several consumers in the worst case would miss it, by calculation, because all streams share 128 requests. [Bug 284](../bugs/284-consumers-fall-behind-at-full-load.md) has the figures of 24 consumers under load.
+The target is 10 s. Since streams share their readers, the count of consumers hardly matters. At a load average near 300, one consumer took 7.0 s at 4 requests, and 8.9, 11.5 and 10.1 s at 20. Eight took 9.3 s at 20, and 24 took 11.8 s.
 
 A heartbeat without a cursor would have been simplest, but released libraries store whatever cursor a batch has. Heartbeats therefore repeat the request's cursor, or clock 0 for the oldest instant.
 
@@ -49,3 +49,28 @@ and its shards stop polling while they are a second ahead (about 9 s). These are
 
 The sixteen consumers of the last column took 79 to 87 s, and 181 s with 504 MiB, because their objects exceed the cache. Two alternatives were not built.
 Spilling objects to disk would avoid the repeated reads, but puts gigabytes of plain text on the volume of a node. Admitting streams by their memory would leave the others waiting for hours.
+
+## Keeping up
+
+[Bug 284](../bugs/284-consumers-fall-behind-at-full-load.md) was a feedback loop in the live reader. These changes were measured only together.
+
+| Change | Reason |
+|---|---|
+| The assembler keeps transactions in buckets of clocks, and each partial one in the heap of one shard that it lacks | A step visits only what it releases. |
+| Decoding threads only queue their updates | None waits for the assembler. |
+| A transaction is one allocation of its exact size, and its list entry has a mask of its partitions' shares | A stream of 24 skips most transactions without a cache miss. |
+| The limit of 256 MiB includes the unresolved transactions | They were extra after a stall. |
+| Streams whose cursors are within 5 s share a reader | A group that restarts decodes the log once for each archiver. |
+
+Three options were rejected by reasoning. Blocks of many transactions would save allocations, but one transaction of a shard that is ahead would pin its whole block.
+A shared reader that waits for its slowest stream would let one consumer stall the others. Moving to a reader that is behind at any time, and not only at the start, would make a fast stream follow a slow one from reader to reader.
+
+These runs of `consumers --change-topology --duration 50` used a build without a profile. The wait is how long the 32 cores together waited for their host.
+
+| Archivers | Wait, s | Highest lag, s | Restorable age, s | Memory, MiB | Descriptors |
+|---|---|---|---|---|---|
+| Warm | 36 | 4.6 | 5.9 | 772 | 27 |
+| Warm | 2,157 | 30.3 | 7.4 | 871 | 30 |
+| Cold | 1,259 | 43.8 | 6.8 | 1,321 | 26 |
+
+In the last two, the host withheld a quarter to a third of the cores' time, and the cluster's own p99 was above 0.5 s. So the targets hold only in the one quiet run, with little margin. An archiver needs about 1.7 cores there, on a site of five.
