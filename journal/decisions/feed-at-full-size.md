@@ -73,4 +73,4 @@ These runs of `consumers --change-topology --duration 50` used a build without a
 | Warm | 2,157 | 30.3 | 7.4 | 871 | 30 |
 | Cold | 1,259 | 43.8 | 6.8 | 1,321 | 26 |
 
-In the last two, the host withheld a quarter to a third of the cores' time, and the cluster's own p99 was above 0.5 s. So the targets hold only in the one quiet run, with little margin. An archiver needs about 1.7 cores there, on a site of five.
+In the last two, the host withheld 37 and 26% of the cores' time, and the cluster's own p99 was above 0.5 s. So the targets hold only in the one quiet run, with little margin. An archiver needs about 1.7 cores there, on a site of five.

@@ -41,11 +41,25 @@ def test_feed_fails_at_its_timeout_if_the_archive_is_unreadable(tmp_path, unread
         with connect_client(cluster) as client:
             send_payments(client, [0])
         wait_until(lambda: read_status(archive)["restorable"])
+        # Every replica then has a checkpoint after the cursor, so only the archive has an earlier state.
+        cluster.run_command("purge", "--timeout=120s")
         (tmp_path / unreadable_path).rename(tmp_path / "moved")
         (tmp_path / unreadable_path).touch()
         options = ["--dir", cluster.directory, "--from", cursor.strip(), "--until=now", "--timeout=3"]
         process = subprocess.run([PROGRAM, "feed", *options], capture_output=True, text=True, timeout=120)
         assert process.returncode != 0 and "unavailable" in process.stderr
+
+
+def test_feed_starts_at_a_recent_cursor_while_the_archive_is_unreachable(tmp_path):
+    archive = tmp_path / "archive"
+    with run_cluster(tmp_path, "--archive", archive, *CLUSTER_OPTIONS, shard_count=5) as cluster:
+        wait_until(lambda: read_status(archive)["restorable"])
+        archive.rename(tmp_path / "volume")
+        cursor = cluster.run_command("add", "virginia/ann", "balance", "1", "--print-token", "--timeout=120")
+        with connect_client(cluster) as client:
+            send_payments(client, range(5))
+        output = cluster.run_command("feed", "--from", cursor.strip(), "--until=now", "--timeout=30")
+        assert output.count('"stamp"') == 5
 
 
 def test_archiver_fails_if_it_stops_before_its_first_base(tmp_path):

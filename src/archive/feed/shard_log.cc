@@ -38,6 +38,20 @@ LogCursor ShardLog::find_state(uint64_t clock) {
   if (std::optional<LogCursor> first_state = replicas_.read_first_state();
       first_state && clock <= first_state->get_logged_clock())
     return *std::move(first_state);
+  try {
+    return find_archived_state(clock, current_state);
+  } catch (const LogGapError&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    // A recent cursor must not need the archive, which may be unreachable.
+    std::optional<LogCursor> checkpoint_state = replicas_.find_checkpoint_state(clock);
+    if (!checkpoint_state) throw;
+    reads_archive_ = false;
+    return *std::move(checkpoint_state);
+  }
+}
+
+LogCursor ShardLog::find_archived_state(uint64_t clock, const LogCursor& current_state) {
   std::optional<LogCursor> state;
   const auto list_logs = [this](EpochIndex min_last_index, size_t max_count) {
     return logs_ = archive_.list_logs(shard_, min_last_index, max_count);

@@ -33,6 +33,7 @@ class ShardLog final : public EpochSource {
  private:
   // Returns none if the archive ends at `after`.
   std::vector<Epoch> read_archived_epochs(const EpochIdentity& after);
+  LogCursor find_archived_state(uint64_t clock, const LogCursor& current_state);
   LogCursor read_oldest_state() const;
   LogCursor read_start(const LogName& name) const;
 

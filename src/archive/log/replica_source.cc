@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/archive_error.h"
+#include "storage/table/manifest.h"
 
 namespace tideline::archive {
 
@@ -31,6 +32,17 @@ LogCursor ReplicaSource::read_nearest_state() {
     return {batch->applied_index, batch->metadata};
   }
   throw_unavailable(causes);
+}
+
+std::optional<LogCursor> ReplicaSource::find_checkpoint_state(uint64_t clock) {
+  for (const NodeId node : list_nodes()) {
+    const absl::StatusOr<std::string> bytes = client_.open_checkpoint(node, shard_, /*min_index=*/0);
+    Manifest manifest;
+    if (!bytes.ok() || bytes->empty() || !decode_manifest(*bytes, manifest)) continue;
+    LogCursor cursor(manifest.index, manifest.metadata);
+    if (cursor.get_logged_clock() <= clock) return cursor;
+  }
+  return std::nullopt;
 }
 
 std::optional<ShardId> ReplicaSource::find_parent() const {

@@ -20,6 +20,9 @@ class ReplicaSource final : public EpochSource {
   LogCursor read_current_state();
   // Returns the state of the first replica that answers, which may be behind.
   LogCursor read_nearest_state();
+  // Returns the state at the last checkpoint of a replica, if its logged clock is at most `clock`. That pins
+  // the checkpoint's tables for a while.
+  std::optional<LogCursor> find_checkpoint_state(uint64_t clock);
   // Returns none unless the shard is the child of a split.
   std::optional<ShardId> find_parent() const;
   // Returns a cursor before the first epoch of a child, without its inherited horizons, or none for a bucket.
