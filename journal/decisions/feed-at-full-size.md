@@ -70,7 +70,11 @@ These runs of `consumers --change-topology --duration 50` used a build without a
 | Archivers | Wait, s | Highest lag, s | Restorable age, s | Memory, MiB | Descriptors |
 |---|---|---|---|---|---|
 | Warm | 36 | 4.6 | 5.9 | 772 | 27 |
+| Warm | 21 | 5.9 | 6.5 | 795 | 27 |
+| Warm | 5 | 4.6 | 5.8 | 751 | 27 |
+| Cold | 7 | 4.5 | 6.0 | 756 | 26 |
 | Warm | 2,157 | 30.3 | 7.4 | 871 | 30 |
 | Cold | 1,259 | 43.8 | 6.8 | 1,321 | 26 |
 
-In the last two, the host withheld 37 and 26% of the cores' time, and the cluster's own p99 was above 0.5 s. So the targets hold only in the one quiet run, with little margin. An archiver needs about 1.7 cores there, on a site of five.
+In the last two, the host withheld 37 and 26% of the cores' time, and the cluster's own p99 was above 0.5 s. So the lag meets its target in three of four quiet runs, without margin.
+Only the drained site lags; the others stay below 2 s. Its five cores also run two nodes and their transfers, and its archiver's two decoding mutexes were held all the time.
