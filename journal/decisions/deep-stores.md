@@ -145,6 +145,11 @@ After [bug 311](../bugs/311-rebuild-is-slow-under-a-small-budget.md), a wiped co
 
 **No run has passed an audit through a crash, a split and a rebuild of this shard.** One served through a split and a crash, but reached its time limit during the audit. Two with a crash and a rebuild were stopped for lack of disk space.
 
+## The same shard on separate machines
+
+The question: does one shard of 10 GB, filled by real payments, pass its audit through concurrent merges, a crash, a split and a rebuild, with 512 MiB and evicted tables? And does storage's smaller share of that budget explain the loss with UUIDv7?
+One machine lacks the disk space for three such copies and their merges. The smallest cluster that answers it has three servers and one machine for the generators, each with eight cores.
+
 ## Erasure on real nodes
 
 After `erase --wait`, no file of a local cluster had the values in five cases: a store that was damaged and rebuilt before the erasure, or during it, a wiped disk, a split followed by a move,
