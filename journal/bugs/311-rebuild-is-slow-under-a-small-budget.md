@@ -18,7 +18,7 @@ While that is less than a full window, a second source adds nothing, so it takes
 | With the pool, half of it for the receiver | 77 |
 | Also with three quarters, and the source at 90 ms | 120 |
 
-`OutboxTest.BulkLaneWithItsOwnPoolLeavesThatOfTheEpochsFree` covers the pool, and a sixteenth of the simulator's seeds use it. No test covers the choice of the source.
+`OutboxTest.BulkLaneWithItsOwnPoolLeavesThatOfTheEpochsFree` covers the pool, and a sixteenth of the simulator's seeds use it. It fails if the lanes share one pool again. `MemoryPlanTest.SnapshotsGetTheirOwnPoolIfThatOfTheEpochsIsSmall` covers its size. No test covers the choice of the source.
 
 ## Cost
 

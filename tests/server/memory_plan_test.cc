@@ -48,6 +48,11 @@ TEST(MemoryPlanTest, AppendsOfAllHomesFitTheSmallestBudget) {
   EXPECT_EQ(compute_limit_mib(), 8U);
 }
 
+TEST(MemoryPlanTest, SnapshotsGetTheirOwnPoolIfThatOfTheEpochsIsSmall) {
+  EXPECT_EQ(MemoryPlan(512 * kMebibyte).limit_options({}, 1).memory_limits.bulk_packet_bytes, 32 * kMebibyte);
+  EXPECT_EQ(MemoryPlan(8192 * kMebibyte).limit_options({}, 1).memory_limits.bulk_packet_bytes, 0U);
+}
+
 TEST(MemoryPlanTest, StreamLimitGrowsWithTheBudget) {
   EXPECT_EQ(MemoryPlan(256 * kMebibyte).limit_frontend({}).max_stream_count, 4096U);
   EXPECT_EQ(MemoryPlan(8192 * kMebibyte).limit_frontend({}).max_stream_count, 32'768U);

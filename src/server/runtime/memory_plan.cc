@@ -132,6 +132,13 @@ ServerLimits MemoryPlan::limit_frontend(ServerLimits limits) const {
   return limits;
 }
 
+size_t compute_transaction_limit(const ClusterConfig& config) {
+  const bool has_small_budget = std::ranges::any_of(config.nodes, [](const NodeConfig& node) {
+    return node.resources.memory_budget_bytes < kMinFullLimitBudgetBytes;
+  });
+  return has_small_budget ? kMaxSmallBudgetTransactionBytes : kMaxTransactionBytes;
+}
+
 uint64_t compute_append_limit(const ClusterConfig& config, const Topology& topology, NodeId own_node) {
   std::map<NodeId, std::set<NodeId>> homes_by_node;
   for (const Topology::Shard& shard : topology.shards) {

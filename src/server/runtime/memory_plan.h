@@ -40,6 +40,8 @@ class MemoryPlan {
   const uint64_t pooled_bytes_;
 };
 
+// Returns the size of the largest transaction whose copies fit on every node of `config`.
+size_t compute_transaction_limit(const ClusterConfig& config);
 // Returns the NodeMemoryLimits::appended_bytes that fits on every node with a replica. A node that `config`
 // lacks is assumed to have the budget of `own_node`.
 uint64_t compute_append_limit(const ClusterConfig& config, const Topology& topology, NodeId own_node);
