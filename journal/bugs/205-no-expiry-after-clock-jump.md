@@ -19,4 +19,6 @@ A row that was imported without a retention has the same risk, so a new history 
 `Retention.CopiedHistoryIsRejectedIfAClockSampleWouldExpireItEarly` tests both. It showed that the first version of the check missed the evaluation without keys.
 
 **Not fixed.** Rows of request ids still stay for the length of the jump, without their results if those have a retention or an erasure follows. Their horizon is also compared with the clients' request times, so it cannot follow the stamps.
-A second horizon would need each row's request time, which rows omit when it is below the stamp, and new summaries in the manifests. `Retention.ExpectedFailureIfAnIdIsStoredAfterACorrectedClockJump` shows it.
+A second horizon would need each row's request time, which rows omit when it is below the stamp, and new summaries in the manifests.
+A later review (a model) found a design for the first part: a leader stores a request time whenever it exceeds the trusted clock, and a row expires once its stamp is below the sampled horizon and its stored time below the ids' horizon.
+Rows of earlier leaders lack that time, so the rule also needs a start clock. It was not built: `Horizons` is in the manifests and the archive, and a mistake would make a retry pay twice, whereas the bug costs disk space. `Retention.ExpectedFailureIfAnIdIsStoredAfterACorrectedClockJump` shows it.
