@@ -143,12 +143,34 @@ A model of the run sizes and filter words, for 50 to 150 million ids, compared r
 
 After [bug 311](../bugs/311-rebuild-is-slow-under-a-small-budget.md), a wiped copy received 147 MB/s for 20 s at 50,000/s on the quiet machine. On the busy one, all 10 GB took 108 s, which is 93 MB/s.
 
-**No run has passed an audit through a crash, a split and a rebuild of this shard.** One served through a split and a crash, but reached its time limit during the audit. Two with a crash and a rebuild were stopped for lack of disk space.
+No run on this machine passed an audit through a crash, a split and a rebuild of this shard. One served through a split and a crash, but reached its time limit during the audit. Two with a crash and a rebuild were stopped for lack of disk space.
 
 ## The same shard on separate machines
 
 The question: does one shard of 10 GB, filled by real payments, pass its audit through concurrent merges, a crash, a split and a rebuild, with 512 MiB and evicted tables? And does storage's smaller share of that budget explain the loss with UUIDv7?
 One machine lacks the disk space for three such copies and their merges. The smallest cluster that answers it has three servers and one machine for the generators, each with eight cores.
+
+Three sites had one virtual machine each, with round trips of 70, 90 and 145 ms. Their traffic went through tunnels that use their cores, and their speeds can differ by a factor of two. The build had no profile.
+Payments filled the shard at only 8 MB/s, so it got about 41 million of them with UUIDv7 ids, and an import of a million rows of 4 kB, which is 4 GB of the 10.1 GB. Then the nodes restarted with 512 MiB, and all tables were evicted every 2 s.
+
+| Step, one run each | Result |
+|---|---|
+| `opaque` at 20,000/s for 270 s, with a wiped follower and then a crash of the leader | **The audit passed**, and all were confirmed. The p99 excess was 100 ms, and the highest 0.9 s. Two nodes counted a concurrent merge. |
+| The rebuild | 10.5 GB in 114 s, or 92 MB/s, against an aim of 150 |
+| A split in that run | Refused, with the cause. It needs the shard's size beyond the reserve, so a volume of over three times the shard, and these had 24 GB. |
+| The same load for 120 s, with a split | The data was moved to a sparse file system that reported 64 GB. **The audit passed**, and the split delayed payments by up to 1.2 s. |
+| Afterwards | The replicas of both shards were equal. An export had the checksum of the imported rows, and 12,143 history rows from before the faults were all there. |
+| Highest resident memory | 473 MiB, on the leader during the split, an export and `compare-replicas`; at most 312 before |
+
+An export and a comparison kept the old tables, so the disk use rose to 16 to 19 GB. It began to fall when they ended, and the run ended before the stores had shed all foreign rows. Random ids were not run.
+
+| `opaque` for 12 s, with 190,000/s offered | Confirmed each second |
+|---|---|
+| Empty, 512 MiB | 98,071; 80,430 |
+| 10 GB, 512 MiB, of which storage has 144 | 64,083; 48,567 |
+| 10 GB, 640 MiB, of which storage has 224 | 58,310; 59,189 |
+
+That is 63% of the empty store's mean, against an aim of 90%. The guess that storage's smaller share explains the loss was not confirmed: 80 MiB more gave 66%, which is within the noise. So the shares were left alone.
 
 ## Erasure on real nodes
 
