@@ -114,3 +114,9 @@ This reader, also a model, had written none of the following changes. A verdict 
 | Expected failures of scripts are not strict, and a run without a verdict is skipped | **Left, and still a gap.** Those scripts depend on timing, so a strict one would fail at random. CI does notice when one of the other expected failures passes. |
 | The skip in `retention_service_test.cc` | **Right.** It applies only once the minute that it tests is over. |
 | 42,500 seeds instead of 100,000; the history checker's limits | A missed target and a documented limit. No check changed. |
+
+## A second disk fault before a child has started
+
+Seed 7100345 wiped one node, and the parent of a split logged `Split` just before it admitted that node again. The simulator then wiped a second site, although the child had no leader yet, so `status` had never been healthy.
+The child had two copies with a known loss, and waited, as the fault model says for disk faults at two sites. The simulator now counts a site's fault as over only once its nodes have their replicas of all children.
+That also skips a fault at another site during a later split, if the run has had one before. A first fault, and further ones at its site, still meet splits.

@@ -89,6 +89,12 @@ bool DiskFaults::has_former_member_recovered(NodeId node) const {
 
 bool DiskFaults::awaits_child_admission(NodeId node) const {
   const Topology& topology = cluster_.get_topology();
+  // The parent may have logged the split before it admitted the node, whose fork then inherits the loss.
+  for (const ShardSplit& split : topology.splits.list_splits()) {
+    if (topology.find_replica_index(split.child, node) >= 0 &&
+        !cluster_.get_node(node).get_disk().has_replica(split.child))
+      return true;
+  }
   return cluster_.get_node(node).is_member() &&
          std::ranges::any_of(cluster_.get_node(node).get_disk().shards, [&](const auto& entry) {
            const auto& [shard, disk] = entry;

@@ -43,7 +43,7 @@ class DiskFaults {
   // True if the shards that have used `node` as their arbiter, or have moved, no longer need what it has
   // acknowledged, and its disk has their latest membership or a release by it.
   bool has_former_member_recovered(NodeId node) const;
-  // True if `node` has a known loss in a child, of which it need not have a replica yet. The fault then
+  // True if `node` lacks its replica of a child, or has a known loss in one. The fault then
   // continues, because `tideline status` is not healthy.
   bool awaits_child_admission(NodeId node) const;
   // Returns false if the fault model forbids a fault at `node` now.
