@@ -7,15 +7,18 @@ A payout from a slow account, and a payment with a fee, stalled the reads of the
 
 **Cause.** All participants took their locks at once, and the lagging one withheld its vote until its `Prepare` was durable.
 
-**Fix.** If a participant lags by over two round trips, the origin decides, and so holds no lock. It sends the other shards their pieces only after the lagging ones have voted.
-An origin that lags itself already withheld them; it now lets a second lagging shard start at once, for writes too. Starting such a write at the lagging shard was the other option, but that loses the early provisional answer.
+**Fix.** If a participant lags by over two round trips, the decider sends the punctual shards their pieces only after the lagging ones have voted. The origin passes those pieces in its `DecideRequest`.
+It decides itself, and so holds no lock either, unless that would cost its provisional results or lock another shard's contended keys.
+An origin that lags itself already withheld the other pieces; it now lets a second lagging shard start at once, for writes too. Starting such a write at the lagging shard was the other option, but that loses the early provisional answer.
 
-**Test.** `WideWritesBesideLag.LockNoOtherShardWhileTheyWaitForIt`, with one and two lagging shards. Without the fix, other requests took 5 s and were aborted.
-On real processes, the tester's healthy payments had a p99 of 0.47 s beside the report, and none was aborted.
+**What failed.** The first version changed no message, so only a deciding origin could defer pieces, and the origin always decided. The next tester (a model) found two regressions.
 
-**A regression.** The next tester (a model) found that a payment with a fee, which returns its payer's balance, had its first answer after 2.5 s instead of 40 ms, because a decider gives no provisional results.
-If only its own keys would stay locked, such an origin now keeps them. `LaggingShard.PaymentWithAFeeKeepsItsEarlyProvisionalResults` shows it. With two or more other punctual shards, the provisional results still wait.
+- A payment with a fee that returns its payer's balance had its first answer after 2.5 s instead of 40 ms, because a decider gives no provisional results.
+- A hot merchant's shard no longer decided, so 15 such writes a second locked its key without a gap. Its other payments had a p90 of 3 s.
 
-**Cost.** Such a write takes one more round trip. No message changes, but the size of a lag is known only from cluster version 6 on.
+**Tests.** `WideWritesBesideLag.LockNoOtherShardWhileTheyWaitForIt`, with one and two lagging shards. Without the fix, other requests took 5 s and were aborted.
+`LaggingShard.PaymentWithAFeeKeepsItsEarlyProvisionalResults` and `WideWritesDelayNeitherAHotChainNorAThirdShard` failed on the first version.
 
-**What remains.** An origin whose results another shard uses cannot decide, and holds its locks for the lag. So does one whose only punctual participant has a chain on a hot key.
+**Cost.** Such a write takes one more round trip. The fix needs cluster version 6, which adds a byte to the `DecideRequest` of a transaction with four or more shards.
+
+**What remains.** An origin that does not decide holds its own locks for the lag.

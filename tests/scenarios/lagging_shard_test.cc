@@ -103,6 +103,31 @@ TEST_F(LaggingShard, RetryOfAnEarlierWideReadMovesToIt) {
   EXPECT_LT(get_max_latency({credits.begin() + 150, credits.end()}).count(), Duration(700ms).count());
 }
 
+TEST_F(LaggingShard, WideWritesDelayNeitherAHotChainNorAThirdShard) {
+  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  run_for(3s);
+  std::vector<SendHandle> wide_writes;
+  std::vector<SendHandle> reads;
+  const auto payments = run_sends(1600, 5ms, [&](int index) {
+    const Key payer = make_key(kVirginia, fmt::format("payer-{}", index));
+    if (index >= 400 && index % 20 == 0) {
+      wide_writes.push_back(
+          submit_transaction(kVirginia, {make_add(payer, -3), make_get(payer), make_add(tokyo_wallet_, 1),
+                                         make_add(singapore_wallet_, 1), make_add(frankfurt_wallet_, 1)}));
+      if (index % 100 == 0) reads.push_back(submit_transaction(kFrankfurt, {make_get(frankfurt_wallet_)}));
+    }
+    return submit_transaction(kOregon, {make_add(make_key(kOregon, fmt::format("payer-{}", index)), -1),
+                                        make_add(singapore_wallet_, 1), make_get(singapore_wallet_)});
+  });
+  EXPECT_THAT(await_answers(wide_writes), Each(StartsWith("committed")));
+  for (const SendHandle& send : wide_writes)
+    EXPECT_LT(send->provisional.value().latency.count(), Duration(10ms).count());
+  for (const std::vector<SendHandle>& sends : {payments, reads}) {
+    EXPECT_THAT(await_answers(sends), Each(StartsWith("committed")));
+    EXPECT_LT(get_max_latency(sends).count(), Duration(1s).count());
+  }
+}
+
 TEST_F(LaggingShard, PaymentWithAFeeKeepsItsEarlyProvisionalResults) {
   add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
   run_for(3s);

@@ -60,35 +60,26 @@ Decider::PendingAttempt* Decider::find_or_create_attempt(const Attempt& attempt)
   return &pending;
 }
 
-void Decider::start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
-                                const ExpectedVoters& voters, Reservation reservation,
-                                DeferredRequests deferred_requests) {
+void Decider::start_own_attempt(DecideRequest request, const Piece& piece, Reservation reservation) {
   const PieceContent& content = piece.content;
   std::string operations;
   for (const PieceOperation& operation : content.operations)
     append_encoded(operations, operation.index, operation);
-  DecideRequest request{.attempt = attempt,
-                        .piece = {operations, content.request_id, {}, piece.lock_plan.intends_to_write},
-                        .discards_rejection = discards_rejection,
-                        .other_voters = voters};
+  request.piece = {operations, content.request_id, {}, piece.lock_plan.intends_to_write};
   request.piece.priority_boost_us = piece.lock_plan.priority_boost_us;
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
   const std::string fields = encode(request);
   const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));
   TIDELINE_CHECK(is_valid);
-  if (deferred_requests.empty()) return;
-  if (PendingAttempt* pending = attempts_.find_object(attempt.id)) {
-    pending->deferred_requests = std::move(deferred_requests);
-    advance_attempt(*pending);
-  }
 }
 
 bool Decider::add_piece(const DecideRequest& request, std::string_view fields, Reservation reservation) {
   const Attempt& attempt = request.attempt;
   auto piece = std::make_unique<DeciderPiece>(*this, attempt.id);
   piece->keep_message({get_message_type<DecideRequest>(), get_shard()}, fields);
-  const auto is_shard = [](const ExpectedVoter& voter) { return voter.shard < kMaxShardCount; };
-  if (!piece->decode_content(request.piece, fields) || !std::ranges::all_of(request.other_voters, is_shard))
+  const auto is_shard = [](const auto& entry) { return entry.shard < kMaxShardCount; };
+  if (!piece->decode_content(request.piece, fields) || !std::ranges::all_of(request.other_voters, is_shard) ||
+      !std::ranges::all_of(request.deferred_requests, is_shard))
     return false;
   PendingAttempt* pending = find_or_create_attempt(attempt);
   if (pending == nullptr) {
@@ -110,6 +101,7 @@ bool Decider::add_piece(const DecideRequest& request, std::string_view fields, R
   pending->discards_rejection = request.discards_rejection;
   pending->refusal = request.refusal;
   if (!request.other_voters.empty()) pending->other_voters = request.other_voters;
+  if (!request.deferred_requests.empty()) pending->deferred_requests = request.deferred_requests;
   // An origin has admitted the whole transaction.
   if (is_origin(attempt)) {
     advance_attempt(*pending);
@@ -189,9 +181,8 @@ void Decider::advance_attempt(PendingAttempt& pending) {
   if (!pending.deferred_requests.empty() &&
       pending.tally.get_vote_count() + pending.deferred_requests.size() >= pending.attempt.vote_count)
     send_deferred_requests(pending);
-  size_t byte_count = pending.piece == nullptr ? 0 : pending.piece->get_fields().size();
-  for (const auto& [shard, fields] : pending.deferred_requests) byte_count += fields.size();
-  pending.charge.set_bytes(pending.tally.get_result_bytes() + byte_count);
+  pending.charge.set_bytes(pending.tally.get_result_bytes() +
+                           (pending.piece == nullptr ? 0 : pending.piece->get_fields().size()));
   if (pending.piece == nullptr || pending.tally.get_vote_count() != pending.attempt.vote_count) return;
   if (pending.tally.has_passed() && is_hot_read_modify_write(*pending.piece)) {
     await_votes(pending);

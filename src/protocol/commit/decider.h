@@ -19,9 +19,6 @@ namespace tideline {
 
 class Decider {
  public:
-  // Encoded PrepareRequests, with the shards that they are for.
-  using DeferredRequests = std::vector<std::pair<ShardId, std::string>>;
-
   // The open epoch of `builder` is the first of its term.
   Decider(const CommitContext& context, EpochBuilder& builder, Executor& executor, Admission& admission,
           OpenAttempts& open_attempts, RetainedCommits& retained_commits)
@@ -38,10 +35,8 @@ class Decider {
     return add_piece(request, fields, {});
   }
   // This shard is also the origin, so `piece` runs again after the votes. `reservation` lasts until then.
-  // `deferred_requests` are sent once all other participants have voted.
-  void start_own_attempt(const Attempt& attempt, const Piece& piece, bool discards_rejection,
-                         const ExpectedVoters& voters, Reservation reservation,
-                         DeferredRequests deferred_requests);
+  // `request` has no piece yet.
+  void start_own_attempt(DecideRequest request, const Piece& piece, Reservation reservation);
   // Aborts the attempts whose piece or votes a failed leader may have lost.
   void on_new_term();
   // Shortens the deadlines of the attempts whose piece or votes come from `node`.
@@ -70,7 +65,7 @@ class Decider {
     bool has_extended_deadline = false;
     Cause refusal = Cause::kNone;
     ExpectedVoters other_voters;
-    DeferredRequests deferred_requests;
+    std::vector<DeferredRequest> deferred_requests;
     VoteTally tally;
     DependencyVector colocated_dependencies;
   };

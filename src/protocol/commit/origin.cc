@@ -54,8 +54,6 @@ struct Origin::OriginPiece final : Piece, Recycled<OriginPiece> {
   TransactionSplit split;
   SendProgress progress;
   ShardId decider = 0;
-  // This shard decides, and the shards without a long lag get their pieces after the others have voted.
-  bool awaits_lagging_votes = false;
   // As in PrepareRequest.
   uint32_t decider_access_rate = 0;
   // To the leader of a remote piece.
@@ -200,8 +198,7 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
     }
   }
   piece.decider_access_rate = std::get<DeciderRank>(best_rank).access_rate;
-  piece.awaits_lagging_votes = may_decide && would_spread_lag(piece);
-  if (piece.awaits_lagging_votes) piece.decider = shard_;
+  if (may_decide && awaits_lagging_vote(piece) && should_decide_beside_lag(piece)) piece.decider = shard_;
   plan.may_withhold_messages = piece.split.is_write || has_mixed_participants(piece);
   plan.lock_duration = piece.longest_round_trip + participant_.get_vote_delay(plan.may_withhold_messages);
   plan.takes_locks = piece.decider != shard_;
@@ -209,28 +206,28 @@ void Origin::choose_decider(OriginPiece& piece, bool may_decide) const {
   plan.is_cross_shard_read = !piece.split.is_write;
 }
 
-bool Origin::would_spread_lag(const OriginPiece& piece) const {
-  const ClusterView& cluster_view = context_.cluster_view;
-  if (!cluster_view.has_lagging_shard() || !piece.split.is_write ||
-      !cluster_view.can_decide(shard_, context_.clock.now))
-    return false;
-  const auto has_participant = [&](bool is_lagging) {
-    return std::ranges::any_of(piece.split.remote_pieces, [&](const RemotePiece& remote) {
-      return remote.shard != piece.decider && has_much_longer_lag(remote.shard) == is_lagging;
-    });
-  };
-  // The locks of this shard alone cost less than stopping the chain of a hot key for a round trip, or than
-  // losing the provisional results, which a decider cannot give.
+bool Origin::awaits_lagging_vote(const OriginPiece& piece) const {
+  return context_.cluster_view.has_lagging_shard() && piece.split.is_write &&
+         context_.outbox.get_versions().active >= kVersion6 &&
+         std::ranges::any_of(piece.split.remote_pieces, [&](const RemotePiece& remote) {
+           return remote.shard != piece.decider && has_much_longer_lag(remote.shard);
+         });
+}
+
+bool Origin::should_decide_beside_lag(const OriginPiece& piece) const {
   const auto has_result = [](const Operation& operation) {
     return operation.kind == OperationKind::kGet || operation.kind == OperationKind::kScan;
   };
+  // A decider cannot give them.
   const bool has_provisional_results = piece.split.are_remote_pieces_predictable &&
                                        !piece.progress.is_provisional_declined &&
                                        std::ranges::any_of(piece.content.operations, has_result);
-  const bool would_lock_origin = !has_provisional_results && piece.decider != shard_ &&
-                                 !has_much_longer_lag(piece.decider) &&
-                                 piece.decider_access_rate < kChainAccessRate;
-  return has_participant(true) && (has_participant(false) || would_lock_origin);
+  // The other decider would then lock its keys for a round trip, which this shard's must justify.
+  const bool is_contended =
+      measure_contention(context_.cluster_view, piece.content).access_rate >= kContendedAccessRate;
+  return !has_provisional_results && !has_much_longer_lag(piece.decider) &&
+         piece.decider_access_rate < (is_contended ? kChainAccessRate : kContendedAccessRate) &&
+         context_.cluster_view.can_decide(shard_, context_.clock.now);
 }
 
 // A short lag costs less than another round trip.
@@ -448,35 +445,31 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
     return PrepareRequest{attempt, remote.make_request(piece.lock_plan),
                           static_cast<uint32_t>(piece.longest_round_trip.count()), piece.decider_access_rate};
   };
-  ExpectedVoters other_voters;
+  const auto is_deferred = [&, is_waiting = awaits_lagging_vote(piece)](const RemotePiece& remote) {
+    return is_waiting && !has_much_longer_lag(remote.shard);
+  };
+  DecideRequest request{.attempt = attempt, .discards_rejection = split.discards_rejection};
   for (const RemotePiece& remote : split.remote_pieces) {
-    if (remote.shard != piece.decider)
-      other_voters.push_back({remote.shard, context_.cluster_view.get_leader(remote.shard).status.term});
+    if (remote.shard == piece.decider) continue;
+    request.other_voters.push_back(
+        {remote.shard, context_.cluster_view.get_leader(remote.shard).status.term});
+    if (is_deferred(remote))
+      request.deferred_requests.push_back({remote.shard, encode(make_prepare_request(remote))});
   }
   if (decides) {
-    const auto is_deferred = [&](const RemotePiece& remote) {
-      return piece.awaits_lagging_votes && !has_much_longer_lag(remote.shard);
-    };
-    Decider::DeferredRequests deferred_requests;
-    for (const RemotePiece& remote : split.remote_pieces) {
-      if (is_deferred(remote))
-        deferred_requests.emplace_back(remote.shard, encode(make_prepare_request(remote)));
-    }
-    decider_.start_own_attempt(attempt, piece, split.discards_rejection, other_voters,
-                               std::move(piece.reservation), std::move(deferred_requests));
+    decider_.start_own_attempt(std::move(request), piece, std::move(piece.reservation));
     for (const RemotePiece& remote : split.remote_pieces) {
       if (!is_deferred(remote)) context_.router.send_to_leader(remote.shard, make_prepare_request(remote));
     }
     return;
   }
-  DecideRequest request{.attempt = attempt,
-                        .discards_rejection = split.discards_rejection,
-                        .refusal = piece.refusal,
-                        .other_voters = std::move(other_voters)};
+  request.refusal = piece.refusal;
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
       request.piece = remote.make_request(piece.lock_plan);
+    } else if (is_deferred(remote)) {
+      continue;
     } else if (has_similar_lag(remote.shard)) {
       // It takes about as long to vote as this shard withholds the requests of the punctual shards.
       context_.router.send_to_leader(remote.shard, make_prepare_request(remote));

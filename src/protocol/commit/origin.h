@@ -38,9 +38,10 @@ class Origin {
   Duration get_batch_period(const OriginPiece& piece) const;
   // Sets the decider of `piece`, which is this shard only if `may_decide`, and the piece's lock plan.
   void choose_decider(OriginPiece& piece, bool may_decide) const;
-  // True if, with the chosen decider, punctual shards would hold their locks while a lagging one withholds
-  // its vote.
-  bool would_spread_lag(const OriginPiece& piece) const;
+  // True if a participant will withhold its vote for long. The punctual ones then get their pieces after it.
+  bool awaits_lagging_vote(const OriginPiece& piece) const;
+  // True if this shard should decide instead of the chosen one, so that it holds no lock during that wait.
+  bool should_decide_beside_lag(const OriginPiece& piece) const;
   // True if `shard` lags by over twice as much as this one, and by over two round trips.
   bool has_much_longer_lag(ShardId shard) const;
   // True if `shard` lags by over half as much as this one.

@@ -141,6 +141,13 @@ struct ExpectedVoter {
 };
 using ExpectedVoters = absl::InlinedVector<ExpectedVoter, 2>;
 
+// An encoded PrepareRequest, which the decider sends to `shard` once the other participants have voted.
+struct DeferredRequest {
+  ShardId shard = 0;
+  std::string fields;
+  TIDELINE_FIELDS(shard, fields)
+};
+
 // From the origin to the decider.
 struct DecideRequest {
   static constexpr MessageSchema kSchema{59, Route::kLeader, Lane::kTransaction, Relay::kAllowed, kVersion5};
@@ -155,7 +162,16 @@ struct DecideRequest {
   Cause refusal = Cause::kNone;
   // The participants other than the origin.
   ExpectedVoters other_voters;
-  TIDELINE_FIELDS(attempt, piece, discards_rejection, vote, refusal, other_voters)
+  // Those of the punctual shards among `other_voters`, if another of them lags. Requires kVersion6.
+  std::vector<DeferredRequest> deferred_requests;
+
+  static constexpr const char* kFieldNames =
+      "attempt, piece, discards_rejection, vote, refusal, other_voters";
+  void visit_fields(auto& visit) {
+    visit(attempt, piece, discards_rejection, vote, refusal, other_voters);
+    // Only an attempt with two other voters has any, so the others need no further byte.
+    if (other_voters.size() > 1 && visit.has_version(kVersion6)) visit(deferred_requests);
+  }
 };
 
 // From a participant other than the origin to the decider.
