@@ -139,6 +139,18 @@ TEST_F(LaggingShard, PaymentWithAFeeKeepsItsEarlyProvisionalResults) {
   EXPECT_EQ(await_answer(send), "committed 98");
 }
 
+// Known issue 324. Provisional results need the origin's locks, which last until the lagging shard has voted.
+TEST_F(LaggingShard, ExpectedFailureIfTheOriginOfAWideWriteCannotDecide) {
+  add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
+  run_for(3s);
+  submit_transaction(kVirginia, {make_debit(virginia_wallet_, 2), make_get(virginia_wallet_),
+                                 make_add(tokyo_wallet_, 1), make_add(oregon_wallet_, 1)});
+  run_for(10ms);
+  const SendHandle read = submit_transaction(kVirginia, {make_get(virginia_wallet_)});
+  run_for(1s);
+  EXPECT_FALSE(read->is_finished());
+}
+
 TEST_F(LaggingShard, BlindWriteThereKeepsItsEarlyProvisionalAnswer) {
   add_link_fault({.senders = {kTokyo}, .lane = Lane::kReplication, .delay = 2s});
   run_for(2s);

@@ -222,11 +222,9 @@ bool Origin::should_decide_beside_lag(const OriginPiece& piece) const {
   const bool has_provisional_results = piece.split.are_remote_pieces_predictable &&
                                        !piece.progress.is_provisional_declined &&
                                        std::ranges::any_of(piece.content.operations, has_result);
-  // The other decider would then lock its keys for a round trip, which this shard's must justify.
-  const bool is_contended =
-      measure_contention(context_.cluster_view, piece.content).access_rate >= kContendedAccessRate;
+  // The other decider then locks its keys for a round trip, which would stop the chain of a hot key.
   return !has_provisional_results && !has_much_longer_lag(piece.decider) &&
-         piece.decider_access_rate < (is_contended ? kChainAccessRate : kContendedAccessRate) &&
+         piece.decider_access_rate < kChainAccessRate &&
          context_.cluster_view.can_decide(shard_, context_.clock.now);
 }
 
