@@ -11,7 +11,7 @@ The oldest base would not do as the limit: the first epochs of a split's child p
 
 **Test.** `test_a_returning_archiver_uploads_no_pruned_epoch` in `tests/archive/test_archiver_faults.py`.
 
-**A second use.** After a purge, a prune deletes logs before their bases. If it was interrupted, `archive verify` reported those logs as missing. It now skips the bases before `pruned`, which
+**A second use.** After a purge, a prune deletes logs before their bases. If it was interrupted, `archive verify` reported those logs as missing. It now skips the bases before `pruned` that have lost their log, which
 `test_verifies_an_archive_whose_prune_has_deleted_logs_before_their_bases` shows.
 
 **Cost.** One read for each upload that fills a gap. Archivers and prunes of 0.3.0 ignore the object.

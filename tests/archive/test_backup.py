@@ -190,6 +190,10 @@ def test_verifies_an_archive_whose_prune_has_deleted_logs_before_their_bases(his
     assert len(list(url.glob("base/*/*"))) < len(list(history[0].glob("base/*/*")))
     shutil.copytree(history[0] / "base", url / "base", dirs_exist_ok=True)
     run_tideline("archive", "verify", url)
+    # A base that still has its log makes instants restorable.
+    shutil.copytree(history[0] / "log", url / "log", dirs_exist_ok=True)
+    min(url.glob("base/0003/*")).write_bytes(b"damaged")
+    assert "base/0003/" in run_tideline("archive", "verify", url, expected_status=1)
 
 
 def overwrite_logs(cluster):

@@ -31,9 +31,11 @@ class Verifier {
     run_in_parallel(catalog_.shards.size(), 2 * kTableThreadCount, [&](size_t index) {
       ShardCatalog shard = catalog_.shards[index];
       // After a purge, a prune deletes these last, and it may have been interrupted.
-      std::erase_if(shard.bases, [&](const BaseName& base) { return base.index < pruned_indexes[index]; });
+      std::erase_if(shard.bases, [&](const BaseName& base) {
+        return base.index < pruned_indexes[index] && shard.find_resolved_clock(base) == 0;
+      });
       check_bases(shard);
-      check_logs(shard);
+      check_logs(shard, pruned_indexes[index]);
       for (size_t base = 1; scratch_directory_ && base < shard.bases.size(); ++base)
         run_check([&] { compare_bases(shard, shard.bases[base - 1], shard.bases[base]); });
       progress_.finish_item();
@@ -78,7 +80,7 @@ class Verifier {
     }
   }
 
-  void check_logs(const ShardCatalog& shard) {
+  void check_logs(const ShardCatalog& shard, EpochIndex pruned_index) {
     std::map<Term, TermId> term_ids;
     const bool is_inherited = shard.origin && catalog_.find_inherited_base(shard.origin->child);
     const EpochIndex first_needed_index = shard.bases.empty() || is_inherited ? 0 : shard.bases.front().index;
@@ -90,7 +92,8 @@ class Verifier {
         const LogObject log = archive_.read_log(name);
         check_epochs(log, term_ids);
         const bool needs_previous_epoch =
-            !log.follows_gap && !shard.bases.empty() && name.first_index > shard.bases.front().index + 1;
+            !log.follows_gap && !shard.bases.empty() &&
+            name.first_index > std::max(shard.bases.front().index, pruned_index) + 1;
         if (needs_previous_epoch &&
             std::ranges::binary_search(shard.log_ranges, name.first_index, {}, &LogName::first_index))
           throw_error("the archive is incomplete: the log object before {:?} is missing", name.format_name());
