@@ -18,6 +18,7 @@ constexpr size_t kMaxDecodedBytes = size_t{128} << 10;
 constexpr size_t kMinWindowBytes = size_t{4} << 10;
 // In microseconds.
 constexpr uint64_t kMaxPolledLead = 1'000'000;
+constexpr Duration kMaxOnTimeLag = std::chrono::seconds(1);
 constexpr Duration kCollectInterval = std::chrono::milliseconds(100);
 
 // Streams free what the threads of their readers allocate, and there can be hundreds of those.
@@ -38,7 +39,7 @@ ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> 
       is_catching_up_(after_clock.has_value()),
       limits_(std::move(limits)),
       archive_(sources.archive),
-      decoding_mutexes_(std::max(count_cores() / 4, 2)),
+      decoding_mutexes_(std::max(count_cores(), 2)),
       assembler_(first_shard_count_) {
   for (ShardId shard = 0; shard < first_shard_count_; ++shard) add_shard(after_clock);
   loop_.emplace(shards_.size(), limits_.max_thread_count, [this](size_t index, const std::stop_token&) {
@@ -163,7 +164,9 @@ Duration ClusterReader::advance_shard(ShardId shard_id, Shard& shard) {
 
 void ClusterReader::decode_epochs(ShardId shard_id, Shard& shard) {
   ShardDecoder& decoder = shard.decoder.value();
-  std::unique_lock decoding_lock(decoding_mutexes_[shard_id % decoding_mutexes_.size()]);
+  const bool is_late = !is_catching_up_ && Duration(shard.resolved_clock) < read_wall_clock() - kMaxOnTimeLag;
+  const size_t mutex_count = std::max<size_t>(decoding_mutexes_.size() / (is_late ? 1 : 4), 2);
+  std::unique_lock decoding_lock(decoding_mutexes_[shard_id % mutex_count]);
   ShardUpdate update =
       decoder.decode_epochs(shard.epochs, std::min(kMaxDecodedBytes, shard.window.get_max_bytes()));
   decoding_lock.unlock();

@@ -67,6 +67,7 @@ class ClusterReader final : public StepSource {
   // Its size needs mutex_. Each element is used only by its task.
   std::deque<Shard> shards_;
   // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.
+  // Only the late shards of a live reader use more than a quarter of them.
   std::vector<std::mutex> decoding_mutexes_;
   // Only take_step uses it, and without mutex_, so that no task waits for it.
   Assembler assembler_;
