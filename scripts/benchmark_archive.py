@@ -149,7 +149,7 @@ class Benchmark:
         return time.time() - datetime.fromisoformat(intervals[-1]["last"]).timestamp()
 
     def observe_archivers(self, cluster: Path, start_time: float, feed_options: list[str] | None) -> None:
-        process_ids = [int(path.read_text()) for path in cluster.rglob("archiver-*.pid")]
+        process_ids = [int(path.read_text()) for path in cluster.glob("run/archiver-*.pid")]
         with contextlib.ExitStack() as stack:
             if feed_options is not None:
                 feed = stack.enter_context(self.start_tideline("feed", "--dir", cluster, *feed_options))
@@ -242,7 +242,7 @@ class Benchmark:
                     stamp_time = min(meter.last_stamp_time for meter in meters[index :: len(SITES)])
                     site_lags[site].append(time.time() - stamp_time)
                 ages.append(self.read_restorable_age())
-                process_ids = [int(path.read_text()) for path in cluster.rglob("archiver-*.pid")]
+                process_ids = [int(path.read_text()) for path in cluster.glob("run/archiver-*.pid")]
                 descriptor_counts += [len(os.listdir(f"/proc/{process_id}/fd")) for process_id in process_ids]
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
             if any(feed.poll() is not None for feed in feeds):

@@ -76,5 +76,8 @@ These runs of `consumers --change-topology --duration 50` used a build without a
 | Warm | 2,157 | 30.3 | 7.4 | 871 | 30 |
 | Cold | 1,259 | 43.8 | 6.8 | 1,321 | 26 |
 
-In the last two, the host withheld 37 and 26% of the cores' time, and the cluster's own p99 was above 0.5 s. So the lag meets its target in three of four quiet runs, without margin.
+In the last two, the host withheld 37 and 26% of the cores' time, and the cluster's own p99 was above 0.5 s. So the lag met its target in three of four quiet runs, without margin.
 Only the drained site lags; the others stay below 2 s. Its five cores also run two nodes and their transfers, and its archiver's two decoding mutexes were held all the time.
+
+So a shard of the live reader that is over a second late now decodes on all cores. In one quiet run after that, the highest lag was 2.8 s, the age 5.8 s, and an archiver had 718 MiB and 29 descriptors.
+A second run ended early, because the script searched a directory that the drain deleted.
