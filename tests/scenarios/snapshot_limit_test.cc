@@ -118,5 +118,25 @@ TEST_F(RareCheckpoints, IsolatedSiteReadsSeveralShardsAfterACheckpoint) {
               StartsWith("snapshot "));
 }
 
+// A pin and its pages take less time than a heartbeat interval.
+class NearbySites : public FreshSnapshots {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    for (std::vector<Duration>& round_trips : spec.round_trips) {
+      for (Duration& round_trip : round_trips) round_trip /= 50;
+    }
+  }
+};
+
+TEST_F(NearbySites, PinRightAfterAJumpOfTheClocksIsReadable) {
+  for (int jump_count = 1; jump_count <= 20; ++jump_count) {
+    for (const NodeId node : {kFrankfurt, kTokyo, kSingapore})
+      get_node(node).get_clock().set_wall_clock_offset(jump_count * 30s);
+    run_for(jump_count * 10ms);
+    ASSERT_EQ(sum_balances(kVirginia, pin_snapshot(kVirginia)), "500") << "after jump " << jump_count;
+    run_for(2s);
+  }
+}
+
 }  // namespace
 }  // namespace tideline::sim

@@ -170,8 +170,9 @@ void ReadServer::demand_clock(Shard& shard) {
 }
 
 void ReadServer::handle_lease(NodeId gateway, const PinLease& lease) {
-  // The pin of a clock that never comes would retain every write.
-  if (lease.clock > context_.get_cluster_clock() + kMaxPinLeadUs) return;
+  // The pin of a clock that never comes would retain every write. A granted clock is that of a leader, whose
+  // jump this node may not have heard of yet.
+  if (!lease.is_granted && lease.clock > context_.get_cluster_clock() + kMaxPinLeadUs) return;
   pins_.renew_lease(lease.clock, context_.clock.now,
                     lease.is_granted ? std::optional(PinTable::Holder(gateway, lease.client)) : std::nullopt);
 }
