@@ -119,4 +119,10 @@ This reader, also a model, had written none of the following changes. A verdict 
 
 Seed 7100345 wiped one node, and the parent of a split logged `Split` just before it admitted that node again. The simulator then wiped a second site, although the child had no leader yet, so `status` had never been healthy.
 The child had two copies with a known loss, and waited, as the fault model says for disk faults at two sites. The simulator now counts a site's fault as over only once its nodes have their replicas of all children.
-That also skips a fault at another site during a later split, if the run has had one before. A first fault, and further ones at its site, still meet splits.
+A second reader (a model) agreed that the old check was wrong, but found the new one too narrow: any later split reopened a finished fault. So the simulator now notes a recovery whenever it injects a fault, and the new rule ends there.
+
+## The size limit of a small budget
+
+The same reader judged the memory tests with 256 MiB, and the size limit in `tests/promises/limits.py`, which now use 4 MiB instead of 8. They were not wrong: bug 58 was closed by lowering two promises for budgets under 512 MiB.
+The deleted script `largest_transactions_memory.py` ran for 120 s, and its replacement runs for 5 s. With 4 MiB, that script peaked at 212 of 256 MiB in one run of 91 s.
+It also read the changes of `ResendsOncePerConfirmationAfterRefusalsEnd` and `IdentitySelectsTheCertificate`, and found them as strict.

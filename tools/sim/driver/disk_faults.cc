@@ -91,7 +91,7 @@ bool DiskFaults::awaits_child_admission(NodeId node) const {
   const Topology& topology = cluster_.get_topology();
   // The parent may have logged the split before it admitted the node, whose fork then inherits the loss.
   for (const ShardSplit& split : topology.splits.list_splits()) {
-    if (topology.find_replica_index(split.child, node) >= 0 &&
+    if (!has_seen_recovery_ && topology.find_replica_index(split.child, node) >= 0 &&
         !cluster_.get_node(node).get_disk().has_replica(split.child))
       return true;
   }
@@ -126,6 +126,7 @@ bool DiskFaults::begin_fault(NodeId node) {
   const SiteId site = cluster_.get_topology().nodes[node].site;
   if (site != damaged_site_ && !has_damaged_site_recovered()) return false;
   damaged_site_ = site;
+  has_seen_recovery_ = false;
   for (ShardId shard = 0; shard < cluster_.get_topology().shards.size(); ++shard)
     fault_indexes_[shard] = cluster_.get_monitor().get_last_synced_index(shard);
   return true;

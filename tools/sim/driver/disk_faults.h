@@ -35,6 +35,8 @@ class DiskFaults {
   // The fault of a replaced machine is over only some time after this.
   void destroy_other_machine(NodeId node);
 
+  // Notes if the damaged site has recovered, so that a later split does not prolong its fault.
+  void observe_recovery() { has_seen_recovery_ = has_seen_recovery_ || has_damaged_site_recovered(); }
   // True if the disks at the site of `node` have all that its nodes have acknowledged.
   bool is_site_intact(NodeId node) const;
 
@@ -53,6 +55,7 @@ class DiskFaults {
   SimulatedCluster& cluster_;
   std::map<NodeId, Disk> backups_;
   std::optional<SiteId> damaged_site_;
+  bool has_seen_recovery_ = false;
   // By shard: no destroyed machine has acknowledged a later epoch.
   std::map<ShardId, EpochIndex> destroyed_indexes_;
   // The same at the last fault or destruction.

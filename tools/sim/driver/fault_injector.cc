@@ -105,6 +105,7 @@ void FaultInjector::inject_fault(NodeId target) {
   environment_.print_trace("fault {} at node {} for {:.3f} s", kind.name, target,
                            convert_to_seconds(duration));
   ++fault_count_;
+  disk_faults_.observe_recovery();
   (this->*kind.inject)(target, duration);
 }
 
