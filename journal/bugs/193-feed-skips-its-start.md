@@ -10,6 +10,8 @@ After the first fixes, it still skipped a pause if the clocks of the consumer an
 **Fix.** A node's list of archivers has a time that the stamps of all nodes have reached, `ClusterClock::get_trailing_clock`. The library subtracts the monotonic time from the application's call to that
 list's arrival, and sends the result as `start_time` in every attempt. No library reads a wall clock, and no delay of a message makes the start later. [The decision](../decisions/feed-start-and-failover.md) has the alternatives and the limits.
 
+With a bare majority of sites, that time first fell to one slow clock, so a feed started early by its whole error, as another tester (a model) showed. It now stays at or above the node's estimate of the cluster time.
+
 **Tests.** `test_dates_its_call_by_the_first_node_time` and `test_starts_at_the_call_although_an_archiver_answers_later` in `tests/conformance`, `tests/archive/test_feed_start.py`, `tests/python/test_feed.py`,
 and the tests of the trailing clock in `ClockGuardTest`.
 

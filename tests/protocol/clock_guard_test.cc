@@ -198,6 +198,13 @@ TEST_F(ClockGuardTest, TrailingClockDoesNotStepWhenAllNodesFollowOneFastClock) {
   EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);
 }
 
+TEST_F(ClockGuardTest, SlowClockInABareMajorityDoesNotMoveTheTrailingClock) {
+  exchange_hellos(0s, {{1, 0s}, {2, -1h}, {3, 0s}, {4, 0s}});
+  advance_time(10s);
+  exchange_hellos(0s, {{1, 0s}, {2, -1h}});
+  EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);
+}
+
 TEST_F(ClockGuardTest, DelayedRequestsDoNotAdvanceTheTrailingClock) {
   exchange_hellos(0s, correct_peers_, /*request_delay=*/800ms);
   EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);

@@ -148,8 +148,9 @@ Duration ClockGuard::compute_trailing_offset(Time now, const OffsetInterval& med
     if (node == node_ || sample.expiry_time <= now) continue;
     trailing_offset = std::min(trailing_offset, compute_middle(sample.best_offset) + sample.lead);
   }
-  // A node that does not follow the leading clock yet has no estimate, and stamps nothing.
-  return std::max(trailing_offset, median.lower);
+  // A node that does not follow the leading clock yet has no estimate, and stamps nothing. Unlike the
+  // median of a bare majority, the estimate does not fall to one slow clock.
+  return std::max(trailing_offset, estimate_.offset.lower);
 }
 
 const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
