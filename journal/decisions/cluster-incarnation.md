@@ -37,5 +37,5 @@ An archive records the value as a trailing field of its object `cluster`, so tha
 - The first start takes one strict read and one write on shard 0 longer, and a node that `init` or `restore` has created serves only once it has reached shard 0. Later starts do not wait.
 - A migrated cluster's node, until the topology first changes, serves only once it has heard one peer.
 - Two clusters that earlier releases have both created with one id still cannot be told apart.
-- An archiver that starts before its nodes compares the archive's value only at its next poll of the topology, and a spool does not record one.
+- An archiver that starts before its nodes compares the archive's value only at its next poll of the topology.
 - The handshake of peers does not carry the value. An original node of the earlier cluster that starts with its old directory still gets a link, although its topology is refused.

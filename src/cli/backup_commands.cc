@@ -106,7 +106,7 @@ bool serves_feed(const BackupFlags& flags, const NodeConfig& node) {
 void try_open_archive(const archive::Archive& archive, archive::Spool& spool) {
   try {
     archive.open_archive();
-    spool.record_found_archive();
+    spool.record_found_archive(archive.get_shard_map().incarnation);
   } catch (const archive::ForeignArchiveError&) {
     throw;
   } catch (const archive::UnavailableError& error) {

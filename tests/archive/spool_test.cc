@@ -42,6 +42,21 @@ TEST_F(SpoolTest, WithLogItRefusesAnotherKeyOrClusterAndNamesItself) {
   EXPECT_TRUE(open_spool({"/archive"}).find_oldest_log(0));
 }
 
+TEST_F(SpoolTest, WithLogItRefusesTheArchiveOfALaterClusterWithTheSameId) {
+  for (const ClusterIncarnation first_incarnation : {kLegacyIncarnation, ClusterIncarnation{7}}) {
+    const std::string url = fmt::format("/archive-{}", first_incarnation);
+    open_spool({url}).record_found_archive(first_incarnation);
+    spool->push_log({.name = {0, 2, 9, 100}});
+    for (const std::string& next_url : {url, url + "-new"}) {
+      EXPECT_THAT([&] { open_spool({next_url}).record_found_archive(8); },
+                  ThrowsMessage<std::runtime_error>(HasSubstr("earlier cluster")));
+    }
+    open_spool({url + "-moved"}).record_found_archive(first_incarnation);
+    spool->remove_oldest_log(0);
+  }
+  open_spool({"/empty"}).record_found_archive(8);
+}
+
 TEST_F(SpoolTest, KeepsItsLogIfTheClusterFileHasOtherRoutes) {
   open_spool({"/archive"}).push_log({.name = {0, 2, 9, 100}});
   spool.reset();
@@ -59,7 +74,7 @@ TEST_F(SpoolTest, ASpoolOfThePreviousReleaseHasFoundItsArchive) {
 
 TEST_F(SpoolTest, RemembersItsArchiveAndPositionsUntilTheUrlChanges) {
   EXPECT_FALSE(open_spool({"/archive"}).has_found_archive());
-  spool->record_found_archive();
+  spool->record_found_archive(kLegacyIncarnation);
   spool->write_position(0, LogCursor::start_new_log(/*term_id=*/7, /*clock=*/100));
   EXPECT_TRUE(open_spool({"/archive"}).has_found_archive());
   EXPECT_EQ(spool->read_position(0).value().get_logged_clock(), 100);

@@ -133,7 +133,7 @@ Duration ShardArchiver::upload_log() {
 void ShardArchiver::move_to_archive(const Spool::Entry& entry) {
   const LogName& name = entry.name;
   const std::vector<LogName> ranges = merge_logs(archive_.list_logs(shard_, name.first_index - 1));
-  spool_.record_found_archive();
+  spool_.record_found_archive(archive_.get_shard_map().incarnation);
   const auto has_epochs = [&](EpochIndex first_index, EpochIndex last_index) {
     return std::ranges::any_of(ranges, [&](const LogName& range) {
       return range.first_index <= first_index && range.last_index >= last_index;

@@ -14,6 +14,8 @@ namespace {
 constexpr char kSubdirectoryName[] = "tideline-spool";
 // Its payload is the URL of the archive, or empty until that has been found.
 constexpr char kDestinationName[] = "destination";
+// Its payload is the incarnation of that archive. It is absent for kLegacyIncarnation.
+constexpr char kIncarnationName[] = "incarnation";
 // Followed by a shard. The payload is an epoch's index, and the checkpoint metadata after it.
 constexpr char kPositionPrefix[] = "position/";
 
@@ -25,7 +27,10 @@ std::string format_position_name(ShardId shard) {
 
 Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& archive,
              const std::string& cluster_id, const Topology& topology)
-    : max_bytes_(max_bytes), archive_url_(make_absolute_url(archive.url)), queues_(kMaxShardCount) {
+    : max_bytes_(max_bytes),
+      directory_(directory),
+      archive_url_(make_absolute_url(archive.url)),
+      queues_(kMaxShardCount) {
   const Path path = std::filesystem::absolute(directory / kSubdirectoryName);
   create_directory(file_system_, path);
   if (!lock_file_.emplace(file_system_, path, O_RDONLY | O_DIRECTORY).try_lock())
@@ -79,10 +84,19 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
   }
 }
 
-void Spool::record_found_archive() {
-  if (has_found_archive_) return;
-  objects_->write_payload(kDestinationName, archive_url_);
-  has_found_archive_ = true;
+void Spool::record_found_archive(ClusterIncarnation incarnation) {
+  const std::lock_guard lock(destination_mutex_);
+  if (is_incarnation_checked_) return;
+  const std::optional<std::string> stored = objects_->find_payload(kIncarnationName);
+  const bool has_served = stored || !objects_->find_payload(kDestinationName).value_or("").empty();
+  if (has_served && stored.value_or(encode(kLegacyIncarnation)) != encode(incarnation))
+    throw_error<ForeignArchiveError>(
+        "the spool directory {} belongs to an earlier cluster with the same id; empty it",
+        directory_.string());
+  if (!stored && is_random_incarnation(incarnation))
+    objects_->write_payload(kIncarnationName, encode(incarnation));
+  if (!has_found_archive_) objects_->write_payload(kDestinationName, archive_url_);
+  has_found_archive_ = is_incarnation_checked_ = true;
 }
 
 void Spool::write_position(ShardId shard, const LogCursor& cursor) {

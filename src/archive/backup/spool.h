@@ -27,7 +27,9 @@ class Spool {
   // True if an archiver with this spool has found the archive. If that is absent now, its volume may be
   // unmounted, and a new one in its place must not get the log.
   bool has_found_archive() const { return has_found_archive_; }
-  void record_found_archive();
+  // It must precede every upload. Throws ForeignArchiveError if the spool has served a cluster of another
+  // incarnation than the archive's.
+  void record_found_archive(ClusterIncarnation incarnation);
 
   // Its splits stay, and are uploaded before each log object.
   Archive& get_objects() { return *objects_; }
@@ -45,11 +47,14 @@ class Spool {
   void add_entry(const LogName& name);
 
   const uint64_t max_bytes_;
+  const Path directory_;
   const std::string archive_url_;
   FileSystem file_system_;
   std::optional<File> lock_file_;
   std::optional<Archive> objects_;
   std::atomic<bool> has_found_archive_ = false;
+  std::mutex destination_mutex_;
+  bool is_incarnation_checked_ = false;
   mutable std::mutex mutex_;
   // Indexed by ShardId, also for the children of future splits. Oldest first.
   std::vector<std::deque<Entry>> queues_;

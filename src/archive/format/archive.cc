@@ -71,7 +71,7 @@ void Archive::open_archive() const {
   if (shard_map && shard_map->incarnation != kUnknownIncarnation &&
       shard_map->incarnation != shard_map_.incarnation)
     throw_error<ForeignArchiveError>(
-        "{} belongs to another cluster with the same id; each cluster needs its own", location_.url);
+        "{} belongs to another cluster with the same id, so this one needs a new archive", location_.url);
   if (shard_map) is_verified_ = true;
 }
 
