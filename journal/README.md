@@ -123,3 +123,4 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [When a replica may vote](decisions/voting-rule.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
 - [The capacity of the workers](decisions/worker-capacity.md)
+- [Workloads and faults near capacity](decisions/workloads-and-faults.md)

@@ -236,6 +236,12 @@ TEST(CsvReader, RefusesRecordsThatPrecedeTheHeader) {
               ElementsAre("b|balance|2"));
 }
 
+// Known issue 352. A spreadsheet pads a title in the same way.
+TEST(CsvReader, ExpectedFailureIfARecordWithoutAValuePrecedesTheHeader) {
+  EXPECT_THAT(read_rows(kRowCsv, "a,member/1,,\npartition,item,integer,bytes\nb,balance,2,\n"),
+              ElementsAre("b|balance|2"));
+}
+
 TEST(CsvReader, TakesABlankFieldBesideAnIntegerAsEmpty) {
   const std::string header = "partition, item, integer, bytes\n";
   EXPECT_THAT(read_rows(kRowCsv, header + "a, balance, 5, \n"), ElementsAre("a|balance|5"));
