@@ -2,6 +2,7 @@
 #include "model/transaction.h"
 #include "server/runtime/node_runtime.h"
 #include "server/test_client.h"
+#include "server/topology/topology_changer.h"
 
 namespace tideline {
 namespace {
@@ -12,6 +13,8 @@ class QueuedResultTest : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(runtime_.start_node().ok());
     for (const NodeId node : {1, 2}) cluster_.start_node(node);
+    // It reads the incarnation of the cluster, without which the node does not serve.
+    const TopologyChanger changer(runtime_);
     ASSERT_TRUE(wait_until([&] { return runtime_.get_state() == NodeState::kServing; }));
   }
   void TearDown() override { runtime_.drain_and_stop_workers(); }
