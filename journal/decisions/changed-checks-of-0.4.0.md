@@ -126,3 +126,8 @@ A second reader (a model) agreed that the old check was wrong, but found the new
 The same reader judged the memory tests with 256 MiB, and the size limit in `tests/promises/limits.py`, which now use 4 MiB instead of 8. They were not wrong: bug 58 was closed by lowering two promises for budgets under 512 MiB.
 The deleted script `largest_transactions_memory.py` ran for 120 s, and its replacement runs for 5 s. With 4 MiB, that script peaked at 212 of 256 MiB in one run of 91 s.
 It also read the changes of `ResendsOncePerConfirmationAfterRefusalsEnd` and `IdentitySelectsTheCertificate`, and found them as strict.
+
+## A test that deleted too few sampled rows
+
+`GarbageSpaceTest.DeletesFreeAVolumeThatHasRoomForOneCompaction` timed out in 11 of 700 runs. It is meant to delete half of a run's sample, but it counted distinct keys, and a sample can have a key several times.
+In each failure, 62 to 69% of the draws stayed live, so the estimated output did not fit, and the store rightly waited. The test now counts draws. Its space, its bound and its timeout are unchanged. No second reader has seen this.

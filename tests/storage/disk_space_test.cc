@@ -176,7 +176,8 @@ class GarbageSpaceTest : public ::testing::Test {
 TEST_F(GarbageSpaceTest, DeletesFreeAVolumeThatHasRoomForOneCompaction) {
   // Deleting half of the sampled keys makes the estimate of the live rows independent of the random sample.
   const RunSample sample = node_.read_manifest().samples[kItemFamily].at(0);
-  std::set<std::string> keys(sample.live_keys.begin(), sample.live_keys.end());
+  // A large row can be drawn several times, and the estimate counts each draw.
+  std::multiset<std::string> keys(sample.live_keys.begin(), sample.live_keys.end());
   node_.file_system.available_bytes = 5 * kMebibyte;
   for (int index = 0; index < kRowCount; ++index) {
     const std::string item = std::to_string(index);
