@@ -73,7 +73,7 @@ bool SessionReceiver::receive_records(std::string_view payload, ReceivedDatagram
   return true;
 }
 
-void SessionReceiver::fill_report(Report& report, Time now) const {
+void SessionReceiver::fill_report(Report& report, Time now) {
   history_.fill_report(report, now);
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     report.received_offsets[lane] = streams_[lane].get_received_offset();

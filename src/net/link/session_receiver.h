@@ -26,7 +26,7 @@ class SessionReceiver {
   // Appends the frames that become complete to `frames`. Ignores a duplicate or damaged datagram.
   ReceivedDatagram receive_datagram(std::string_view datagram, Time now, std::vector<IncomingFrame>& frames);
   // Sets the fields that describe what this node has received.
-  void fill_report(Report& report, Time now) const;
+  void fill_report(Report& report, Time now);
   bool has_malformed_stream() const;
 
  private:

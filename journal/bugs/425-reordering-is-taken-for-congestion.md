@@ -1,0 +1,24 @@
+# 425: Reordered datagrams are taken for loss and congestion
+
+**Found** from a lead of a tester (a model) of 0.3.0. With two copies up, and each datagram delayed at random by up to 0.35 s, a put of 1 MB took 9 to 20 s.
+
+**Cause.** There were two, and the first guess covered only one.
+
+- A report ended at the highest datagram, so the sender counted all that it had overtaken as lost. It retransmitted them, added parity and lowered its rate.
+- A datagram that parity had recovered was a duplicate when it arrived, and its bytes were never counted as delivered. The sender then saw a steady loss of 15%.
+
+**Fix.** `ReorderWindow` measures the lateness at the receiver, and `ReceiveHistory` holds its reports back by that much. Recovered datagrams count when they arrive.
+No message changes, so a sender of 0.3.0 gains too. Tolerating reordering in the sender was the other option, but its three controllers and its loss estimate would each have needed the rule.
+
+| Largest delay of a datagram | Put of 1 MB on real processes, four times: before | After | Simulated link at 3 MB/s, worst added delay of 8 seeds: before | Held-back reports alone | Both |
+|---|---|---|---|---|---|
+| 50 ms | 0.3 to 3.4 s | 0.1 to 0.2 s | 887 ms | 392 ms | 50 ms |
+| 350 ms | 8.9 to 20.3 s | 0.7 to 0.8 s | 12,069 ms | 350 ms | 350 ms |
+| 800 ms | 3.1 to 43.0 s | 1.5 to 1.7 s | 27,138 ms | 800 ms | 800 ms |
+
+**Tests.** `JitteredLinkTest`, of whose 20 cases 14 fail without the fix. `ReorderingLinkTest` guards the retransmissions of a path that keeps the order.
+
+**Cost.** While a path reorders, a real loss is retransmitted up to 1 s later. Each gap allocates a map entry.
+
+**What remains.** The pacer of bulk transfers takes jitter for a queue. With 50 to 800 ms, 20 MB took 7 to 60 s, against 1.8 s; before, most did not finish in 60 s.
+Beside such a transfer and 350 ms or more, control frames still waited for up to 4 s (13 s before).
