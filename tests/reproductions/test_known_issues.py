@@ -22,6 +22,8 @@ TIMEOUT_SECONDS = 180
 MIN_FREE_DISK_BYTES = 8 << 30
 MEMORY_BYTES_PER_SCRIPT = 3 << 30
 CORES_PER_SCRIPT = 2
+# A script may miss a fault that depends on timing, so only this many runs without it show a fix.
+MAX_RUN_COUNT = 3
 
 
 def run_supervised(arguments, timeout_seconds=TIMEOUT_SECONDS):
@@ -45,26 +47,36 @@ def run_supervised(arguments, timeout_seconds=TIMEOUT_SECONDS):
     )
 
 
-def run_script(script):
-    if shutil.disk_usage(tempfile.gettempdir()).free < MIN_FREE_DISK_BYTES:
-        pytest.skip(f"{script}: {tempfile.gettempdir()} has less than {MIN_FREE_DISK_BYTES >> 30} GiB free")
-    return run_supervised([DIRECTORY / f"{script}.py"])
+def parse_verdict(run):
+    verdicts = re.findall(r"^(FAULT|ok|ERROR): (.*)", run.stdout, re.M)
+    return verdicts[0] if verdicts else (None, f"no verdict, exit status {run.returncode}")
+
+
+def run_script(path):
+    """Return the first run whose verdict is not "ok", or the last one."""
+    for _ in range(MAX_RUN_COUNT):
+        run = run_supervised([path])
+        if parse_verdict(run)[0] != "ok":
+            break
+    return run
 
 
 @pytest.fixture(scope="session")
 def script_runs(request):
     """Starts the scripts of all selected tests in parallel, and maps each name to the future of its run."""
+    if shutil.disk_usage(tempfile.gettempdir()).free < MIN_FREE_DISK_BYTES:
+        pytest.skip(f"{tempfile.gettempdir()} has less than {MIN_FREE_DISK_BYTES >> 30} GiB free")
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     job_count = min(len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT, memory_bytes // MEMORY_BYTES_PER_SCRIPT)
     executor = concurrent.futures.ThreadPoolExecutor(max(1, job_count))
     scripts = [
         item.callspec.params["script"] for item in request.session.items if "script" in item.fixturenames
     ]
-    yield {script: executor.submit(run_script, script) for script in scripts}
+    yield {script: executor.submit(run_script, DIRECTORY / f"{script}.py") for script in scripts}
     executor.shutdown(cancel_futures=True)
 
 
-@pytest.mark.xfail(raises=pytest.xfail.Exception, strict=False, reason="known issue")
+@pytest.mark.xfail(raises=pytest.xfail.Exception, strict=True, reason="if it is fixed, remove the issue")
 @pytest.mark.parametrize(
     "script",
     [pytest.param(name, id=f"{issue}-{name}") for issue, names in SCRIPTS_BY_ISSUE.items() for name in names],
@@ -72,14 +84,24 @@ def script_runs(request):
 def test_promise_holds(script, script_runs):
     run = script_runs[script].result()
     print(run.stdout)
-    verdicts = re.findall(r"^(FAULT|ok|ERROR): (.*)", run.stdout, re.M)
-    verdict, description = verdicts[0] if verdicts else (None, f"no verdict, exit status {run.returncode}")
+    verdict, description = parse_verdict(run)
     if verdict == "FAULT":
         pytest.xfail(description)
     if verdict != "ok":
         # Python exits with 1 if it cannot load the harness, and the harness with 3 for a defective script.
         assert run.returncode not in (1, 3), f"{script}.py is defective: {description}"
         pytest.skip(f"{script}: {description}")
+
+
+@pytest.mark.parametrize("passing_run_count, verdict", [(MAX_RUN_COUNT - 1, "FAULT"), (MAX_RUN_COUNT, "ok")])
+def test_only_repeated_passes_show_a_fix(tmp_path, passing_run_count, verdict):
+    path = tmp_path / "script.py"
+    path.write_text(f"""
+with open(__file__ + ".runs", "a") as runs:
+    print("ok: passed" if runs.tell() < {passing_run_count} else "FAULT: failed")
+    runs.write("x")
+""")
+    assert parse_verdict(run_script(path))[0] == verdict
 
 
 def test_manual_lists_the_issues_of_the_table():
