@@ -11,7 +11,7 @@
 **Test.** `PruneTest.DeletesNoInstantAfterTheClustersClockHasJumped`, `DeletesNoInstantAfterAllClocksHaveJumped`, `ContinuesWhileTheClustersClockWaitsForRealTime`, `AListOfUnusedTablesFromTheFutureDelaysNoDeletion`.
 
 **The remainder: an outage did not count towards `--keep`.** Every value of the following week stayed longer by its length. Now each second that the cluster runs also counts one second of an earlier outage.
-So an outage of an hour delays only what is due within an hour of its end. `PruneTest.AnOutageCountsOnceTheClusterHasRunForAsLong` and `InstantsAgeAtMostTwiceAsFastAfterAllClocksHaveJumped` show both bounds.
+So an outage of an hour delays only what is due within an hour of its end. `PruneTest.AnOutageCountsOnceTheClusterHasRunForAsLong` and `InstantsAgeAtMostTwiceAsFastAfterAllClocksHaveJumped` show both bounds. The first was seen to fail without this change.
 
 **Cost.** After a jump of all clocks that nobody corrects, instants age twice as fast, as expiry does.
 

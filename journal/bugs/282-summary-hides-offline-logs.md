@@ -23,6 +23,7 @@ A directory has no storage classes, so its status still uses the summary.
 
 **Tests.** In `tests/archive/test_s3_errors.py`: `test_status_calls_only_instants_restorable_whose_logs_it_has_listed`, `test_the_requests_of_a_status_do_not_grow_with_the_log`, `test_a_full_status_omits_the_instants_of_an_offline_log`
 and `test_an_alert_lists_the_skipped_log_if_it_needs_an_older_base`. Also `LogSummaryTest.ListsTheEpochRangesOfAWeekInPages`.
+Each of the four was seen to fail with its part of the fix disabled: the periods called `unchecked`, the use of the summary, `--full`, and the list of skipped objects.
 
 **Cost.** A script that needs the oldest restorable instant on S3 must pass `--full`. At 70 ms for a list, that takes 9 s for a week of 64 shards and 34 s for 256, by calculation.
 No true answer can take fewer, because a request shows the storage class of at most 1,000 objects.

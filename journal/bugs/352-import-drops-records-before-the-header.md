@@ -8,6 +8,6 @@
 
 **Fix.** A line before the header is an error if it has the header's field count, a key, and a value: a number in an integer column, or bytes beside empty integer columns.
 
-**Test.** `CsvReader.RefusesRecordsThatPrecedeTheHeader`.
+**Test.** `CsvReader.RefusesRecordsThatPrecedeTheHeader`, which was seen to fail without the check.
 
 **Cost.** A title that looks like a record, such as `Year,2027`, must be deleted.

@@ -9,7 +9,7 @@ The manual promises that writes are refused only below the reserve, and resume b
 
 **Fix.** The higher threshold applies only while a checkpoint or compaction is queued or running. The same load then overwrote 158 MiB in 100 s. It still paused four times, for 8 to 24 s, while garbage took the volume below the reserve.
 
-**Test.** `DiskSpaceTest.IdleStorageAcceptsWritesAsSoonAsTheReserveIsFree`.
+**Test.** `DiskSpaceTest.IdleStorageAcceptsWritesAsSoonAsTheReserveIsFree`, which was seen to fail without the fix. It covers the rule. Only the run above covers the monitor's report that the storage is idle.
 
 **Cost.** A node at the edge of its reserve alternates between accepting and refusing, and `status` with it.
 

@@ -9,6 +9,6 @@
 **Fix.** Compactions reserve their output in `SpaceLedger`, so each counts only the writers that really run on its volume. The output is
 estimated from a sample, so it gets a margin. Dropping the factor without the ledger would have let three compactions fill the volume.
 
-**Test.** `GarbageSpaceTest.DeletesFreeAVolumeThatHasRoomForOneCompaction`.
+**Test.** `GarbageSpaceTest.DeletesFreeAVolumeThatHasRoomForOneCompaction`. Since purges free one table at a time, it passes with the factor too, and `CompactionSpaceTest.ThePartOfACompactionThatFitsRuns` fails.
 
 **Cost.** One `statvfs` and one `statx` whenever a compaction is picked.

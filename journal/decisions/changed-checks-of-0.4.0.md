@@ -111,7 +111,7 @@ This reader, also a model, had written none of the following changes. A verdict 
 | `88645d43`: the simulated store keeps a late, expired row for earlier snapshots | **No check was loosened.** The model was wrong, and a new test shows the same behaviour in the real store. |
 | Five planted bugs became scripted | **As strict** for those bugs: a test must still fail with each. It does show that random seeds rarely reach their schedules. |
 | `hello_with_many_certificates_stalls_node` | **Stricter.** The old datagram no longer reached the proof. The script allows no unconfirmed write, and demands the refusal. |
-| Expected failures of scripts are not strict, and a run without a verdict is skipped | **Left, and still a gap.** Those scripts depend on timing, so a strict one would fail at random. CI does notice when one of the other expected failures passes. |
+| Expected failures of scripts are not strict, and a run without a verdict is skipped | Left at first, because those scripts depend on timing. [The last reader](#the-last-reader) made them strict. |
 | The skip in `retention_service_test.cc` | **Right.** It applies only once the minute that it tests is over. |
 | 42,500 seeds instead of 100,000; the history checker's limits | A missed target and a documented limit. No check changed. |
 
@@ -130,4 +130,22 @@ It also read the changes of `ResendsOncePerConfirmationAfterRefusalsEnd` and `Id
 ## A test that deleted too few sampled rows
 
 `GarbageSpaceTest.DeletesFreeAVolumeThatHasRoomForOneCompaction` timed out in 11 of 700 runs. It is meant to delete half of a run's sample, but it counted distinct keys, and a sample can have a key several times.
-In each failure, 62 to 69% of the draws stayed live, so the estimated output did not fit, and the store rightly waited. The test now counts draws. Its space, its bound and its timeout are unchanged. No second reader has seen this.
+In each failure, 62 to 69% of the draws stayed live. The test now counts draws. Its space, its bound and its timeout are unchanged.
+
+## The last reader
+
+This reader, a model, had written none of these changes. A verdict comes from reading unless it names a run.
+
+| Check | Verdict |
+|---|---|
+| `GarbageSpaceTest.DeletesFree…` (`4d30a1be`) | **The old setup was wrong, and the new one is as strict.** The first explanation, an output that did not fit, was wrong too. An idle store frees garbage once that exceeds half the live rows by 256 KiB, which is 37% of this run, and the failures had deleted 31 to 38% of the draws. It passed 40 of 40 runs. It also passes with the cause of bug 40 restored, three times the reservation, because a purge now frees one table at a time. `CompactionSpaceTest.ThePartOfACompactionThatFitsRuns` fails then. |
+| The setup of `QueuedResultTest` (`5b79426b`) | **As strict.** The fixture builds a node without a server, so it lacked the part that reads the incarnation. No assertion or timeout changed. |
+| The simulator's note of a recovery (`cb1fafdd`) | **Stricter than the rule that it corrects.** It is set only when the site has all its children, and each new fault clears it. It is taken only at an injection, so a split between a recovery and the next injection still prolongs the fault until the child exists. That loses a few schedules, and hides no failure. |
+| `overwrite_logs`, the token codec, `record_found_archive`, the copy that skips sockets | **As strict.** They change a setup or follow a signature. The other changes of the archive, import and retention tests since then only add cases. |
+| `test_restore_keeps_the_grants_and_revocations` | **As strict.** The error names all missing serials, and must include the test's. |
+| `AddedNodeMayUseTheFormerAddressOfAMember` | **As strict.** It changes only the client address, which is the one that the added node reuses. |
+| Z2, a provisional answer for each attempt | **No promise was lost.** The `.proto` of 0.3.0 already let another answer follow a withdrawal. |
+| Z3, disk faults at one site | **No promise was lost.** Both rows for several sites remain. That a rebooted copy needs both other voters was in the page on repair. |
+| Z4, an export with the feed | **The sentence is weaker, and the product is the same.** The pages on retention and on grants of 0.3.0 stated both exceptions. |
+| Issue 61 as a limit | **Right, and no fix.** The manual of 0.3.0 already said that such copies are no backup. Its script still shows the fault. |
+| Expected failures of scripts | **Tightened.** A script that passes is run again, and three passes fail the suite. A stub that always passes was seen to fail it. A run without a verdict is still skipped. |
