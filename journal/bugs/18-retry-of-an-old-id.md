@@ -24,7 +24,7 @@ in the hash of operations that the retry does not supply. Now "alice pays bob" a
 past and committed in the second, and no rule can tell them apart. A migration that copies all old ids to every shard only picks the other
 error: every user whose ids count from 1 per account would be told that new payments had already been made.
 
-*For new ids, it contradicts the brief.* Take two sends of one id, one with partitions only in Virginia's shards and one only in Tokyo's,
+*For new ids, it contradicts the project's goals.* Take two sends of one id, one with partitions only in Virginia's shards and one only in Tokyo's,
 and cut the network so that each side has the majorities of its own shards. Each send alone must be confirmed, because a failed shard may
 delay only the transactions that touch it. Neither side can tell whether the other send exists, so both are confirmed. A cluster-wide
 table of ids escapes this only by giving up that premise: with 64 shards, 63 of 64 single-shard writes would become cross-shard ones, four

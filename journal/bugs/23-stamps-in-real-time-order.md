@@ -51,13 +51,13 @@ all links into B are slow just after a clock is set.
 An independent tester (a model) of histories showed a second trigger. After all clocks had been an hour ahead, the stamps only count commits. A shard whose nodes were down during a commit, and
 whose peers have restarted since, continues from its own count. It is the partition below, with the restart in place of the cut: no running node knows the stamp, and waiting for its shard would let one failed shard stop all.
 
-No protocol closes this within the brief. Partition the sites into {A, F}, {B, G} and a fifth, with A and F a majority of one shard and B and G of another. The clocks
+No protocol closes this within the project's goals. Partition the sites into {A, F}, {B, G} and a fifth, with A and F a majority of one shard and B and G of another. The clocks
 of A and B then drift or step apart by d, up to the two seconds that the permitted errors add up to. A client confirms T1 at A, and then sends T2 to B.
 
 1. B's side cannot tell this run from one without T1, so T2's stamp depends only on its own clock. Nor can it tell the run from one in which its clock is the faster.
 2. So T1's stamp is below T2's in every such run only if each side holds each confirmation until the other's clock must have passed its stamp, which takes d.
 3. Neither side can tell the partition from a failure of the other sites. So a failure would add up to two seconds to the commits of all shards that still have
-   their majority. That is the slowest-shard stall that the brief forbids, and no longer "tens of milliseconds".
+   their majority. That is the slowest-shard stall that those goals forbid, and no longer "tens of milliseconds".
 4. A delay of all links into B looks like no fault until an answer is overdue. Covering it needs B's acknowledgement before each confirmation, which makes every
    payment wait for the farthest site, 220 ms instead of 70, and for the slowest one.
 
