@@ -10,7 +10,7 @@
 **Fix.** Once a hold has expired and the shard is still unavailable, `LeaderRouter` holds only 256 more sends for it. It aborts the others at once, before any shard has seen them, with the hold as `retry_after_ms`. So they wait in the client, at the same rate of resends.
 A failover within 2 s is unchanged. In the same scenario, the median stayed below 0.8 s during the outage, and 27,000 requests were unknown. That was one run, and all were on a saturated machine.
 
-**Test.** `LeaderRouterTest.HoldsFewSendsOnceAShardHasOutlastedTheHold`, which was seen to fail without the bound.
+**Test.** `LeaderRouterTest.HoldsFewSendsOnceAShardHasOutlastedTheHold`, which was seen to fail without the bound, and `StreamTest.SendsThatALeaderlessShardNoLongerHoldsGetTheHoldAsTheirRetryHint`, which was seen to fail if the front end drops the hint.
 
 **Cost.** When the shard returns, an aborted request waits up to 2 s for its resend. The first 2 s of an outage can still fill a stream, at over 32,000 sends a second.
 

@@ -2,6 +2,8 @@
 #include <thread>
 
 #include "model/limits.h"
+#include "protocol/messaging/leader_router.h"
+#include "protocol/timeouts.h"
 #include "server/answer_token.h"
 #include "server/test_client.h"
 
@@ -116,6 +118,32 @@ TEST(StreamTest, NodeLimitRefusesTheExcessWithARetryHint) {
   EXPECT_EQ(fetch_metric(cluster, 0, R"(aborted_sends_total{cause="request_memory"})"), 92);
   EXPECT_THAT(strip_token(execute_transaction(channel, make_get("99"))),
               EqualsText("outcome: COMMITTED results {}"));
+}
+
+TEST(StreamTest, SendsThatALeaderlessShardNoLongerHoldsGetTheHoldAsTheirRetryHint) {
+  TestCluster cluster({.election_timeout = ProtocolOptions().election_timeout});
+  for (NodeId node = 0; node < TestCluster::kNodeCount; ++node) cluster.start_node(node);
+  ASSERT_TRUE(wait_until([&] { return cluster.get_status(0).state() == v1::NodeStatus::SERVING; }));
+  for (const NodeId node : {1, 2}) cluster.stop_node(node);
+  ASSERT_TRUE(
+      wait_until([&] { return cluster.get_status(0).outage() == v1::NodeStatus::NO_SHARD_AVAILABLE; }));
+  const auto get_max_retry_hint = [&](int send_count) {
+    TestStream stream(cluster.connect_to_node(0));
+    stream.write_batch(make_batch(send_count, [](uint64_t tag) {
+      v1::Transaction transaction = make_put("a/1", "value", tag);
+      // With this, the node draws a backoff of its own.
+      transaction.set_resend_timeout_ms(1);
+      return transaction;
+    }));
+    EXPECT_TRUE(stream.finish_call().ok());
+    uint32_t max_retry_after_ms = 0;
+    for (const auto& [tag, answers] : stream.answers)
+      max_retry_after_ms = std::max(max_retry_after_ms, answers.back().retry_after_ms());
+    return std::chrono::milliseconds(max_retry_after_ms);
+  };
+  const Duration hold_timeout = Timeouts(cluster.get_config().protocol).message_hold;
+  EXPECT_LT(get_max_retry_hint(1), hold_timeout);
+  EXPECT_GE(get_max_retry_hint(2 * LeaderRouter::kMaxHeldCountAfterTimeout), hold_timeout);
 }
 
 TEST(StreamTest, LargeRequestsForOneShardDoNotBlockOtherRequests) {
