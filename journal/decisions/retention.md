@@ -53,6 +53,22 @@ Sizes are the sums over all five nodes, in MiB. The load began at about second 3
 - The servers took 47.2 us of CPU per transaction. An earlier commit took 27.3 us in a run of 10 s with UUIDv7 ids and no retention. The shares of the random ids, of the longer run's merges and of the expiry were not separated.
   Rewrites of merged request tables are the first suspect; time windows would avoid them.
 
+### Thirty minutes
+
+One run of `scripts/benchmark_depth.py retention` on `4d30a1be`: 250,000/s on a million accounts, with random ids and a retention of two minutes. It had 16 cores to itself, but shared its disk with eight developers' builds and clusters.
+
+| Minute | 2.5 | 5 | 10 | 12.5 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|---|
+| Tables | 6,427 | 6,116 | 6,245 | 6,546 | 6,436 | 6,547 | 6,368 | 6,418 |
+| Logs | 8,750 | 9,885 | 9,732 | 9,865 | 9,931 | 9,747 | 9,752 | 9,775 |
+| Resident memory | 6,643 | 7,216 | 7,280 | 13,238 | 14,006 | 13,970 | 13,874 | 13,857 |
+| Write buffers | 2,496 | 2,217 | 1,653 | 5,862 | 1,956 | 1,716 | 1,446 | 1,630 |
+| Retained versions | 171 | 161 | 125 | 359 | 351 | 262 | 536 | 693 |
+
+- The audit of 450 million arrivals passed, without an unknown outcome. Disk use was flat.
+- From second 683 to 783, and briefly at 1,150, the syncs were slow (`log_sync_delay`), probably because of the other users of the disk. There were 18 elections, and 2.2 million arrivals (0.5%) were refused or dropped.
+- **Memory was flat before and after that stall, but not across it.** The write buffers filled, and the allocator kept their memory: 2.8 GiB a node, within the budget. Retained versions grew in the last ten minutes, for a cause that was not traced.
+
 ## Found on the way
 
 - A filled `id_partition` keeps the stamp of the row that it copies, and would have expired before the request that filled it. It now stores a time of its own.
