@@ -8,6 +8,7 @@ The first table, for release `114eb441` and `payments` at 1,000,000/s. **Twenty 
 1. One machine of 32 cores at its capacity: which phases make up the excess of a request, and which components use the CPU?
 2. Twenty servers miss their latency target while no process uses half of its cores. What do the typical and the slowest requests wait for, at 1,000,000/s on
    200 million accounts with TLS? One machine cannot answer that: it saturates near this rate with five nodes. It needs 20 servers and a generator machine at each of five sites.
+3. The same two tables for 0.4.0. On the same 25 machines, without the patch: how far is the p99 above the echo, and what is the largest excess through the loss of a site?
 
 ## Method
 
