@@ -246,7 +246,7 @@ func (r *feedReader) readStream(ctx context.Context, target feedTarget, handleBa
 		}
 		if len(batch.ServerAddresses) > 0 {
 			r.archivers = append(batch.ServerAddresses, r.archivers...)
-			r.setStartTime(batch.NodeTime)
+			r.setStartTime(batch)
 			return errRedirected
 		}
 		if !bytes.Equal(batch.Cursor, r.request.Cursor) {
@@ -285,8 +285,15 @@ func decodeFeedChange(message *pb.FeedChange) FeedChange {
 }
 
 // The node read its clock before the batch arrived, so no delay makes the start late.
-func (r *feedReader) setStartTime(nodeTimeUs uint64) {
-	if ageUs := uint64(time.Since(r.startTime).Microseconds()); r.request.StartTime == 0 && nodeTimeUs > ageUs {
-		r.request.StartTime = nodeTimeUs - ageUs
+func (r *feedReader) setStartTime(batch *pb.FeedBatch) {
+	ageUs := uint64(time.Since(r.startTime).Microseconds())
+	advanceUs := ageUs
+	for _, step := range batch.ClockSteps {
+		if step.Age <= ageUs {
+			advanceUs += step.Size
+		}
+	}
+	if r.request.StartTime == 0 && batch.NodeTime > advanceUs {
+		r.request.StartTime = batch.NodeTime - advanceUs
 	}
 }

@@ -12,8 +12,10 @@ list's arrival, and sends the result as `start_time` in every attempt. No librar
 
 With a bare majority of sites, that time first fell to one slow clock, so a feed started early by its whole error, as another tester (a model) showed. It now stays at or above the node's estimate of the cluster time.
 
-**Tests.** `test_dates_its_call_by_the_first_node_time` and `test_starts_at_the_call_although_an_archiver_answers_later` in `tests/conformance`, `tests/archive/test_feed_start.py`, `tests/python/test_feed.py`,
+A forward step of most clocks during the call still made the start late by its size. A node now lists such steps, and the library subtracts them too. A node that has started since the step cannot, which remains a known issue.
+
+**Tests.** `FeedClockTest`, `test_subtracts_only_the_clock_steps_since_its_call`, `test_dates_its_call_by_the_first_node_time` and `test_starts_at_the_call_although_an_archiver_answers_later` in `tests/conformance`, `tests/archive/test_feed_start.py`, `tests/python/test_feed.py`,
 and the tests of the trailing clock in `ClockGuardTest`.
 
-**Cost.** Two new fields, so the fix needs a new library, archiver and node. The start is early by the travel time of the node's answer, and by the lead of a fast clock that the stamps follow. A node that hears no majority of sites refuses to start a feed without a cursor,
+**Cost.** Three new fields, so the fix needs a new library, archiver and node. The start is early by the travel time of the node's answer, and by the lead of a fast clock that the stamps follow. A node that hears no majority of sites refuses to start a feed without a cursor,
 and the library asks the next. A feed that starts before the archive does fails, like one with such a cursor.

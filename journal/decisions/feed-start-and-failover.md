@@ -24,8 +24,34 @@ writes between a call and a late answer. A history of the steps in each node wou
 **What no design can do.** A call is an instant at the consumer, which the cluster learns only within a round trip. Without trusting the consumer's clock, a start is therefore either late or early by up to that time. This one is early, by the answer's travel time.
 A commit that the consumer knows of was confirmed at least that long ago, so it is repeated only if the list is delayed more than the commit took.
 
-**Clock steps.** The subtraction assumes that the clocks of most sites did not step forward between the call and the node's answer. No single clock can cause that. After a corrected jump of most clocks, the stamps are ahead of the time and almost stand still.
-The archiver then adds that lead, less 1 s, which it measures against a node. Such a feed skips nothing, but repeats up to a million commits of each shard.
+## Clock steps
+
+The subtraction first assumed that the clocks of most sites did not step forward between the call and the node's answer. A step of an hour made the start an hour late.
+Each node now checks its time against its monotonic clock (`FeedClock`), and lists the forward steps with their ages. The library subtracts those since its call.
+
+| Option | Why not |
+|---|---|
+| The node answers with its lowest time of the last minute | A call can be older, because Python and TypeScript ask at the first iteration. All feeds of that minute would repeat commits. |
+| The request has its age, and the node subtracts the steps | As above, it misses the time in a paused node's socket. |
+| The archiver subtracts them | It cannot tell whether the node answered before the step or after it. |
+
+A node keeps 32 steps. Jitter and drift fill that list, so it merges the pair that costs the smallest fraction of a call's age. Merging the smallest steps was a wrong guess: under drift,
+those are the newest, and every feed would start early. With a drift of 500 ppm, a unit test finds no start late, and none early by over 1% of its call's age.
+
+After a corrected jump, the stamps are ahead of the time and almost stand still. The archiver used to add that lead, as it was when the request reached it. That skipped commits if the jump or its correction fell within the call.
+The node's time now includes the lead: it is at least the lowest clock that its replicas have applied, less 1 s. The lead then has the same history as any other step.
+
+**What remains (193).** A node that has started during the call does not know the steps before its start. Its disk shows only a gap in the stamps, and a step and an outage leave the same gap.
+
+| Option | Why not |
+|---|---|
+| Count the gap as a step | After each plain restart, such a feed would start as early as the node was down, perhaps before the archive does. |
+| Refuse a call that is older than the node | A consumer with one endpoint, or one that outlives a restart of the cluster, could never start. |
+| Exchange the steps between peers | It changes the hello, and still fails if all nodes restart. |
+
+**What remains (410).** While the stamps stand still, each commit adds 1 µs, so the margin of 1 s and the call's age cover up to a million commits of each shard. A tester (a model) got all 1,110 commits since a jump, 57 s after it.
+Neither can shrink: the shards' clocks stop as far apart as the corrections were, and a node sees only its own replicas. An exact start needs a fresh read of all shards that has completed before the call.
+That takes such reads all the time, and a second history in the answer. It was not built, because it only avoids repeats, and only until the time has reached the stamps.
 
 ## Slow links
 

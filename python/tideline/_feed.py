@@ -234,11 +234,12 @@ class FeedReader:
         timeout = min(_BATCH_TIMEOUT_FACTOR * wait, _MAX_BATCH_TIMEOUT)
         self._batch_timeout = max(self._silence_timeout, timeout)
 
-    def _set_start_time(self, node_time_us: int, arrival_time: float) -> None:
+    def _set_start_time(self, batch: proto.FeedBatch, arrival_time: float) -> None:
         # The node read its clock before the batch arrived, so no delay makes the start late.
         age_us = int((arrival_time - self._start_time) * 1e6)
-        if not self._request.start_time and node_time_us > age_us:
-            self._request.start_time = node_time_us - age_us
+        advance_us = age_us + sum(step.size for step in batch.clock_steps if step.age <= age_us)
+        if not self._request.start_time and batch.node_time > advance_us:
+            self._request.start_time = batch.node_time - advance_us
 
     def _read_stream(self, address: NodeAddress) -> Iterator[proto.FeedBatch]:
         channel, peer = self._channel_factory.open_feed_channel(address)
@@ -269,7 +270,7 @@ class FeedReader:
                 peer.check_certificate()
                 is_checked = True
             if batch.server_addresses:
-                self._set_start_time(batch.node_time, arrival_time)
+                self._set_start_time(batch, arrival_time)
                 return self._archivers.extendleft(reversed(batch.server_addresses))
             if batch.cursor != self._request.cursor:
                 self._adapt_batch_timeout(arrival_time - wait_start)

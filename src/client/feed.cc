@@ -175,7 +175,7 @@ class FeedReader {
       if (const auto& addresses = message_.server_addresses(); !addresses.empty()) {
         archivers_.insert(archivers_.begin(), addresses.begin(), addresses.end());
         node_attempt_count_ = Clock::now() < deadline_ ? 0 : node_attempt_count_ + node_count;
-        set_start_time(message_.node_time());
+        set_start_time(message_);
         return false;
       }
       if (message_.cursor() != request_.cursor()) adapt_batch_timeout(Clock::now() - wait_start);
@@ -205,9 +205,12 @@ class FeedReader {
   }
 
   // The node read its clock before the batch arrived, so no delay makes the start late.
-  void set_start_time(uint64_t node_time_us) {
+  void set_start_time(const v1::FeedBatch& batch) {
     const uint64_t age_us = (Clock::now() - start_time_) / std::chrono::microseconds(1);
-    if (request_.start_time() == 0 && node_time_us > age_us) request_.set_start_time(node_time_us - age_us);
+    uint64_t advance_us = age_us;
+    for (const v1::ClockStep& step : batch.clock_steps()) advance_us += step.age() <= age_us ? step.size() : 0;
+    if (request_.start_time() == 0 && batch.node_time() > advance_us)
+      request_.set_start_time(batch.node_time() - advance_us);
   }
 
   void adapt_batch_timeout(Clock::duration wait) {

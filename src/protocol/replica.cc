@@ -270,6 +270,7 @@ ReplicaStatus Replica::get_status() const {
                        .impairment = state_.health.get_impairment(),
                        .last_index = state_.log.get_last_index(),
                        .applied_index = state_.applier.get_applied_index(),
+                       .applied_clock = state_.applier.get_state().get_clock(),
                        .open_record_count = state_.applier.get_state().get_open_record_count(),
                        .epoch_bytes = state_.log.get_bytes_after(0),
                        .digest_index = digest_.index,

@@ -117,6 +117,8 @@ struct ReplicaStatus {
   Impairment impairment = Impairment::kNone;
   EpochIndex last_index = 0;
   EpochIndex applied_index = 0;
+  // The highest clock in the applied epochs.
+  uint64_t applied_clock = 0;
   // The age of the oldest epoch that this leader sealed and that is not durable.
   Duration replication_lag{0};
   bool is_lagging = false;

@@ -42,8 +42,7 @@ def read_feed_around_deposit(cluster, site):
         feed = consumer.read_feed(FeedOptions(until_present=True))
         commit_deposit(payer, "after")
         batches = list(feed)
-    request_ids = [transaction.request_id for batch in batches for transaction in batch.transactions]
-    return int.from_bytes(batches[0].cursor[-8:]), request_ids
+    return int.from_bytes(batches[0].cursor[-8:]), list_request_ids(batches)
 
 
 def test_starts_at_the_call_through_a_node_whose_clock_is_ahead(cluster, tmp_path, monkeypatch):
@@ -57,18 +56,64 @@ def test_starts_at_the_call_through_a_node_whose_clock_is_ahead(cluster, tmp_pat
     assert request_ids == [b"after"] and start_clock / 1e6 > call_time - 120
 
 
-def test_starts_near_the_present_after_a_corrected_jump_of_all_clocks(cluster, tmp_path):
-    def read_clock():
-        with connect_client(cluster) as client:
-            result = client.read_snapshot(Transaction().get("virginia/ann", "balance"), fresh=True)
-            return int.from_bytes(result.token[-8:]) / 1e6
+def read_fresh_clock(cluster):
+    with connect_client(cluster) as client:
+        result = client.read_snapshot(Transaction().get("virginia/ann", "balance"), fresh=True)
+        return int.from_bytes(result.token[-8:]) / 1e6
 
+
+def advance_all_clocks(cluster, directory):
     for site in SITES:
-        set_clock_offset(tmp_path, site, 3600)
-    wait_until(lambda: read_clock() > time.time() + 3000)
-    for site in SITES:
-        set_clock_offset(tmp_path, site, 0)
+        set_clock_offset(directory, site, 3600)
+    wait_until(lambda: read_fresh_clock(cluster) > time.time() + 3000)
     for address in cluster.endpoints:
-        wait_until(lambda: wait_for_directory(address).node_time / 1e6 < time.time() + 120)
+        wait_until(lambda: wait_for_directory(address).node_time / 1e6 > time.time() + 3000)
+
+
+def correct_all_clocks(cluster, directory):
+    """Return once the time of each node stands still with the stamps, an hour ahead."""
+    for site in SITES:
+        set_clock_offset(directory, site, 0)
+    for address in cluster.endpoints:
+        wait_until(lambda: 3000 < wait_for_directory(address).node_time / 1e6 - time.time() < 3597)
+
+
+def list_request_ids(batches):
+    return [transaction.request_id for batch in batches for transaction in batch.transactions]
+
+
+def test_starts_at_the_call_across_a_jump_of_all_clocks_and_its_correction(cluster, tmp_path):
+    with connect_client(cluster) as client:
+        # A feed asks a node only at its first iteration.
+        feeds = [client.read_feed(FeedOptions(until_present=True)) for _ in range(2)]
+        commit_deposit(client, "before-jump")
+        advance_all_clocks(cluster, tmp_path)
+        assert list_request_ids(feeds[0]) == [b"before-jump"]
+        correct_all_clocks(cluster, tmp_path)
+        assert list_request_ids(feeds[1]) == [b"before-jump"]
     start_clock, request_ids = read_feed_around_deposit(cluster, "virginia")
-    assert request_ids == [b"after"] and start_clock / 1e6 > read_clock() - 120
+    assert request_ids == [b"after"] and start_clock / 1e6 > read_fresh_clock(cluster) - 120
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue 410")
+def test_omits_commits_between_a_corrected_jump_of_all_clocks_and_the_call(cluster, tmp_path):
+    advance_all_clocks(cluster, tmp_path)
+    correct_all_clocks(cluster, tmp_path)
+    with connect_client(cluster) as client:
+        commit_deposit(client, "before")
+    # The manual allows a start that is early by 1 s and a network delay.
+    time.sleep(2)
+    assert read_feed_around_deposit(cluster, "virginia")[1] == [b"after"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue 193")
+def test_starts_at_the_call_through_a_node_that_restarted_after_a_jump_of_all_clocks(cluster, tmp_path):
+    options = ClientOptions(timeout=120, discover_nodes=False)
+    endpoint = cluster.endpoints[SITES.index("oregon")]
+    with connect_client(cluster) as payer, Client(endpoint, options) as consumer:
+        feed = consumer.read_feed(FeedOptions(until_present=True))
+        commit_deposit(payer, "before-jump")
+        advance_all_clocks(cluster, tmp_path)
+        cluster.run_command("cluster", "fault", "kill", "oregon-1")
+        cluster.run_command("cluster", "fault", "start", "oregon-1")
+        assert list_request_ids(feed) == [b"before-jump"]

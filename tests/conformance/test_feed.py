@@ -199,6 +199,17 @@ def test_dates_its_call_by_the_first_node_time(client, start_feed, node_clock_of
     assert min_start_time <= start_time <= times["request"]
 
 
+def test_subtracts_only_the_clock_steps_since_its_call(client, start_feed):
+    archiver = start_feed([make_batch(b"1")])
+    hour_us, node_time = 3600 * 10**6, 2**50
+    steps = [{"age": hour_us, "size": 4 * hour_us}, {"age": 200_000, "size": 2 * hour_us}, {"size": hour_us}]
+    redirect = proto.FeedBatch(server_addresses=[archiver.address], node_time=node_time, clock_steps=steps)
+    client.connect(start_feed([lambda: time.sleep(0.3), redirect]), failover_timeout_ms=120_000)
+    assert client.read_feed().outcome == "ok"
+    [request] = archiver.requests
+    assert (node_time - request.start_time) // hour_us == 3
+
+
 def test_gives_up_if_every_stream_fails_at_the_same_cursor(client, start_feed):
     # The pause keeps the failure from overtaking the batch.
     script = [proto.FeedBatch(cursor=b"0"), lambda: time.sleep(0.1), grpc.StatusCode.UNAVAILABLE]

@@ -228,9 +228,13 @@ export class FeedReader {
   }
 
   // The node read its clock before the batch arrived, so no delay makes the start late.
-  #setStartTime(nodeTimeUs: number): void {
+  #setStartTime(batch: api.FeedBatch): void {
     const ageUs = 1000 * (performance.now() - this.#callTime);
-    if (nodeTimeUs > ageUs) this.#startTime ??= Long.fromNumber(nodeTimeUs - ageUs);
+    let startTimeUs = Number(String(batch.nodeTime)) - ageUs;
+    for (const { age, size } of batch.clockSteps) {
+      if (Number(String(age)) <= ageUs) startTimeUs -= Number(String(size));
+    }
+    if (startTimeUs > 0) this.#startTime ??= Long.fromNumber(startTimeUs);
   }
 
   #adaptBatchTimeout(wait: number): void {
@@ -259,7 +263,7 @@ export class FeedReader {
         clearTimeout(timer);
         if (batch.serverAddresses.length > 0) {
           this.#archivers.unshift(...batch.serverAddresses);
-          this.#setStartTime(Number(batch.nodeTime.toString()));
+          this.#setStartTime(batch);
           return;
         }
         if (!cursor.equals(decodeBytes(batch.cursor))) this.#adaptBatchTimeout(performance.now() - waitStart);

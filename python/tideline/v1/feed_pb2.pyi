@@ -5,17 +5,27 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class ClockStep(_message.Message):
+    __slots__ = ["age", "size"]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    age: int
+    size: int
+    def __init__(self, age: _Optional[int] = ..., size: _Optional[int] = ...) -> None: ...
+
 class FeedBatch(_message.Message):
-    __slots__ = ["cursor", "node_time", "server_addresses", "transactions"]
+    __slots__ = ["clock_steps", "cursor", "node_time", "server_addresses", "transactions"]
+    CLOCK_STEPS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     NODE_TIME_FIELD_NUMBER: _ClassVar[int]
     SERVER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    clock_steps: _containers.RepeatedCompositeFieldContainer[ClockStep]
     cursor: bytes
     node_time: int
     server_addresses: _containers.RepeatedScalarFieldContainer[str]
     transactions: _containers.RepeatedCompositeFieldContainer[FeedTransaction]
-    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., server_addresses: _Optional[_Iterable[str]] = ..., node_time: _Optional[int] = ...) -> None: ...
+    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., server_addresses: _Optional[_Iterable[str]] = ..., node_time: _Optional[int] = ..., clock_steps: _Optional[_Iterable[_Union[ClockStep, _Mapping]]] = ...) -> None: ...
 
 class FeedChange(_message.Message):
     __slots__ = ["amount", "bytes_value", "integer_value", "is_deleted", "is_foreign", "item", "partition"]

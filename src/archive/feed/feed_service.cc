@@ -6,7 +6,6 @@
 
 #include "archive/archive_error.h"
 #include "archive/feed/batch_builder.h"
-#include "archive/feed/start_clock.h"
 #include "base/clock.h"
 #include "server/frontend/feed_directory.h"
 
@@ -64,8 +63,7 @@ class FeedService::Stream {
     builder_.emplace(request_, access_.permissions.get(), token_codec_,
                      start_clock              ? *start_clock
                      : request_.from_oldest() ? kOldestClock
-                                              : find_start_clock(service_.sources_.client,
-                                                                 request_.start_time(), read_present_clock()),
+                                              : find_start_clock(),
                      end_clock                  ? *end_clock
                      : request_.until_present() ? read_present_clock()
                                                 : UINT64_MAX,
@@ -106,6 +104,11 @@ class FeedService::Stream {
   }
 
   uint64_t read_present_clock() const { return service_.clock_reader_.read_clock(); }
+
+  uint64_t find_start_clock() const {
+    const uint64_t present_clock = read_present_clock();
+    return request_.start_time() == 0 ? present_clock : std::min(request_.start_time(), present_clock);
+  }
 
   uint64_t find_oldest_clock() {
     ArchiveReader archive(service_.archive_);

@@ -22,7 +22,7 @@ grpc::Status check_feed_cluster(const v1::FeedRequest& request, const std::strin
 }
 
 FeedDirectory::FeedDirectory(std::string cluster_id, Authorizer& authorizer, FeedServers& servers,
-                             const PeerExchange& peer_exchange)
+                             PeerExchange& peer_exchange)
     : cluster_id_(std::move(cluster_id)),
       authorizer_(authorizer),
       servers_(servers),
@@ -54,7 +54,13 @@ grpc::Status FeedDirectory::ReadFeed(grpc::ServerContext* context, const v1::Fee
             "no archiver serves the change feed; run `tideline archiver`, or `tideline cluster up --archive "
             "URL`"};
   }
-  batch.set_node_time(peer_exchange_.get_trailing_clock());
+  const FeedClockReading reading = peer_exchange_.read_feed_clock();
+  batch.set_node_time(reading.node_time);
+  for (const auto& [age, size] : reading.clock_steps) {
+    v1::ClockStep& step = *batch.add_clock_steps();
+    step.set_age(age.count());
+    step.set_size(size.count());
+  }
   if (batch.node_time() == 0 && request->cursor().empty() && !request->from_oldest() &&
       request->start_time() == 0) {
     return {grpc::StatusCode::UNAVAILABLE,

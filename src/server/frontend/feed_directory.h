@@ -19,7 +19,7 @@ class FeedDirectory final : public v1::Feed::Service {
   static constexpr Duration kAnnouncementInterval = FeedServers::kAnnouncementInterval;
 
   FeedDirectory(std::string cluster_id, Authorizer& authorizer, FeedServers& servers,
-                const PeerExchange& peer_exchange);
+                PeerExchange& peer_exchange);
 
   grpc::Status add_server(const v1::AnnounceFeedRequest& request);
   grpc::Status ReadFeed(grpc::ServerContext* context, const v1::FeedRequest* request,
@@ -29,7 +29,7 @@ class FeedDirectory final : public v1::Feed::Service {
   const std::string cluster_id_;
   Authorizer& authorizer_;
   FeedServers& servers_;
-  const PeerExchange& peer_exchange_;
+  PeerExchange& peer_exchange_;
 };
 
 }  // namespace tideline

@@ -16,6 +16,18 @@ bool is_zero_on_all(const absl::StatusOr<std::vector<WorkerStatus>>& workers, ui
   return workers.ok() && !workers->empty() && std::ranges::count(*workers, 0, count) == std::ssize(*workers);
 }
 
+// Returns 0 without a replica that has applied an epoch.
+uint64_t find_lowest_applied_clock(const std::vector<WorkerStatus>& workers) {
+  uint64_t lowest_clock = 0;
+  for (const WorkerStatus& worker : workers) {
+    for (const ReplicaStatus& replica : worker.replicas) {
+      if (replica.applied_clock != 0 && (lowest_clock == 0 || replica.applied_clock < lowest_clock))
+        lowest_clock = replica.applied_clock;
+    }
+  }
+  return lowest_clock;
+}
+
 }  // namespace
 
 NodeMonitor::NodeMonitor(NodeRuntime& runtime)
@@ -52,6 +64,8 @@ void NodeMonitor::sample_workers() {
     const v1::NodeStatus::Outage outage = rule.evaluate_sample(workers, request_time, read_monotonic_clock());
     has_caught_up_ = is_zero_on_all(workers, &WorkerStatus::lagging_replica_count);
     is_safe_to_stop_ = is_zero_on_all(workers, &WorkerStatus::needed_replica_count);
+    if (workers.ok() && !workers->empty())
+      runtime_.get_peer_exchange().set_applied_clock(find_lowest_applied_clock(*workers));
     if (outage_.exchange(outage) != outage)
       log_event("health changed", {{"outage", v1::NodeStatus::Outage_Name(outage)}});
   }

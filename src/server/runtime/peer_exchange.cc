@@ -128,9 +128,15 @@ bool PeerExchange::is_time_unknown() const {
   return is_time_unknown_;
 }
 
-uint64_t PeerExchange::get_trailing_clock() const {
+FeedClockReading PeerExchange::read_feed_clock() {
   const std::lock_guard lock(sessions_mutex_);
-  return cluster_clock_.get_trailing_clock(read_monotonic_clock());
+  const Time now = read_monotonic_clock();
+  return feed_clock_.read_clock(now, cluster_clock_.get_trailing_clock(now));
+}
+
+void PeerExchange::set_applied_clock(uint64_t applied_clock) {
+  const std::lock_guard lock(sessions_mutex_);
+  feed_clock_.set_applied_clock(applied_clock);
 }
 
 bool PeerExchange::has_peer_with_derived_topology() const {
@@ -227,6 +233,7 @@ void PeerExchange::update_links(std::span<const LinkState> links, const ClusterC
 void PeerExchange::record_clock(const ClusterClock& clock) {
   cluster_clock_ = clock;
   const Time now = read_monotonic_clock();
+  feed_clock_.record_trailing_clock(now, clock.get_trailing_clock(now));
   const uint64_t wall_clock = get_wall_clock();
   const bool is_bounded = clock.is_reading_bounded(now, clock.correct_reading(now, wall_clock));
   if (std::exchange(is_time_unknown_, !is_bounded) == is_bounded)

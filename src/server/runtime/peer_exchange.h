@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "net/transport.h"
 #include "protocol/session/peer_sessions.h"
+#include "server/runtime/feed_clock.h"
 #include "server/runtime/frame_scheduler.h"
 #include "server/runtime/packet_batch.h"
 #include "server/server_limits.h"
@@ -67,8 +68,9 @@ class PeerExchange final : private SessionHost {
   Duration get_clock_error() const;
   // True if the estimate of the cluster time had no bound at the last comparison.
   bool is_time_unknown() const;
-  // See ClusterClock::get_trailing_clock.
-  uint64_t get_trailing_clock() const;
+  // See FeedClock for both.
+  FeedClockReading read_feed_clock();
+  void set_applied_clock(uint64_t applied_clock);
   // See PeerSessions.
   bool has_peer_with_derived_topology() const;
   // Both are indexed by NodeId.
@@ -117,6 +119,7 @@ class PeerExchange final : private SessionHost {
   std::vector<LinkState> links_;
   std::vector<std::string> load_reports_;
   ClusterClock cluster_clock_;
+  FeedClock feed_clock_;
   Duration clock_error_{0};
   bool is_time_unknown_ = false;
   OffsetInterval saved_clock_offset_;

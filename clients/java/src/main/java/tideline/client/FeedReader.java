@@ -19,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tideline.v1.ClockStep;
 import tideline.v1.FeedBatch;
 import tideline.v1.FeedRequest;
 
@@ -140,7 +141,7 @@ final class FeedReader {
           return false;
         }
         if (batch.getServerAddressesCount() > 0) {
-          setStartTime(batch.getNodeTime());
+          setStartTime(batch);
           pendingTargets.addAll(
               0, batch.getServerAddressesList().stream().map(name -> new Target(name, null)).toList());
           nodeAttemptCount = hasTimedOut() ? nodeAttemptCount + nodeCount : 0;
@@ -184,10 +185,13 @@ final class FeedReader {
   }
 
   // The node read its clock before the batch arrived, so no delay makes the start late.
-  private void setStartTime(long nodeTimeUs) {
+  private void setStartTime(FeedBatch batch) {
     long ageUs = (long) (1000 * (client.getTime() - startTime));
-    if (request.getStartTime() == 0 && nodeTimeUs > ageUs)
-      request.setStartTime(nodeTimeUs - ageUs);
+    long advanceUs = ageUs;
+    for (ClockStep step : batch.getClockStepsList())
+      advanceUs += step.getAge() <= ageUs ? step.getSize() : 0;
+    if (request.getStartTime() == 0 && batch.getNodeTime() > advanceUs)
+      request.setStartTime(batch.getNodeTime() - advanceUs);
   }
 
   private boolean hasTimedOut() {
