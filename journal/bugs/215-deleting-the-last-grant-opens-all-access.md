@@ -14,16 +14,16 @@ Refusing the reload was the other option. It would protect against an old file t
 
 **Tests.** In `AccessTest`: `DeletingTheLastGrantAllowsNothingUntilTheClusterFileAllowsAll`, `RebuiltNodeAllowsNothingAfterTheLastGrantIsDeleted`, `FirstGrantsOfAnotherNodeApplyOnlyFromTheNextLoad` and `UnfinalizedAccessTest.GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized`. Also `test_archiver_admits_nobody_after_the_last_grant_is_deleted` in `tests/server/test_revocation.py`.
 
-**Cost.** One field and one version of the topology, and one setting. A cluster file that lacks its grants by mistake now refuses all clients of that node. A restart forgets the grants until the flag is stored, which needs `finalize-upgrade` and a leader of shard 0. A node that is rebuilt while no peer answers has only its cluster file until it learns the topology. One that was down for all the time that grants existed applies the flag from its next load.
+**Before `finalize-upgrade`** the topology has no such field, so a restart used to forget the grants. A node now also creates the file `requires_grants` in its data directory, which its archiver reads too.
+Nodes report the flag with their topology, and `join` and `rebuild` create the file if any peer has it. That closes the gap of the first fix. The file is the one exception to the gate on the cluster version:
+0.3.0 ignores it, so a node can still go back. `UnfinalizedAccessTest.RestartedNodeAllowsNothing` and `RebuiltNodeLearnsTheGrantRequirementFromAnyPeer` test it.
 
-`UnfinalizedAccessTest.ExpectedFailureIfANodeRestartsAfterTheLastGrantIsDeleted` shows the restart before `finalize-upgrade`.
-
-**Why that remains.** Take two clusters of version 5 with TLS: one never had grants, and the other has lost its last. After a restart of all nodes, their cluster files, data directories and messages are equal, because version 5 stores
-nothing about grants. So a release either admits every certificate in both, or in neither. The first cluster is the default of 0.3.0, and must upgrade node by node with its file unchanged.
-
-| Option | Why not |
+| Other option | Why not |
 |---|---|
 | Refuse to start without grants or `allow_all_without_grants` until the upgrade is finalized | It stops the upgrade of every default cluster. The setting would then stay in those files, and disable this fix for good. |
-| Refuse the reload that deletes the last grant | The next restart reads the same file. |
-| Ask the peers, which remember it | A restart of all nodes forgets it, and a cut-off node must still decide. |
-| Store the flag before version 6 | It misses the grants that only 0.3.0 has loaded, and 0.3.0 must be able to read what is stored. |
+| Ask the peers at each start | A restart of all nodes forgets it, and a cut-off node must still decide. |
+| Store the flag in the topology before version 6 | 0.3.0 must be able to decode that. |
+
+**Cost.** One field and one version of the topology, one file and one setting. A cluster file that lacks its grants by mistake now refuses all clients of that node.
+A node that is rebuilt while no peer of this release answers has only its cluster file until it learns a topology with the flag. One that was down for all the time that grants existed applies the flag from its next load.
+Grants that only 0.3.0 has loaded leave no trace, so such a cluster equals one that never had any.

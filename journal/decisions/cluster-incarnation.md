@@ -30,12 +30,34 @@ An archive records the value as a trailing field of its object `cluster`, so tha
 - Two nodes of a site that were rebuilt together took each other's derived topology for a migration, and refused valid tokens. One such node made its archiver refuse valid cursors.
   A node now also needs an intact replica or an answer of shard 0, and withholds a derived topology from its callers until then. `TopologyTest.NodesThatWereRebuiltTogetherWithoutPeersWaitForTheTopology`.
 - New nodes adopted the old incarnation from a peer that still had the earlier cluster's directory. They now take it only from shard 0. `ForeignTopologyTest.NewNodeTakesNoIncarnationFromAPeer`.
-  The exception is a peer's topology with added nodes, without which a node that starts late might never reach shard 0. So an old directory with added nodes can still mislead a node at its first start.
+
+## Added nodes
+
+A node that first starts after an addition may not know the leader of shard 0. So it used to accept any peer's topology with added nodes, also that of an old directory.
+It now needs the same incarnation from most nodes of `init`, which it asks at their client ports. If most have old directories, the earlier cluster is running, and is the right one to join.
+`join` and `rebuild` took the highest version of any peer, and now fail if the peers' incarnations differ.
+
+| Option | Why not |
+|---|---|
+| Require that the cluster file lists the added nodes | Operators need not update it on the other nodes, and the new cluster may add the same names. |
+| Accept the offer once shard 0 has been silent for a while | It is silent for as long as the operator takes to start the next node. |
+| Never accept it | A late node would need `rebuild`. Now it does only if most nodes of `init` have been removed, which its log says. |
+
+## Clusters of earlier releases (known issue 196)
+
+Two clusters that 0.3.0 has created with one id have issued the same bytes for the same clock. No release can refuse such a token in one and accept it in the other, and both must accept their own, because cursors are stored for good.
+Only tokens from after `finalize-upgrade` could differ, and no way to change the prefix is safe:
+
+| Option | Why not |
+|---|---|
+| Each node switches when it learns the value | Libraries keep the bytewise greater token. A new prefix with an old clock then beats a later write's token, and a read misses that write. It would harm every upgraded cluster, to protect those that reuse an id. |
+| Tokens above a stored clock have the new prefix | That keeps the order only if every node and archiver learns the clock before it passes, which no margin ensures across a pause or a clock jump. The archive and the spools would also change their incarnation in mid-life, which they are built to refuse. |
+
+A backup and a restore give such a cluster an incarnation. `TopologyTest.ExpectedFailureIfAnEarlierReleaseCreatedTwoClustersWithOneId` shows the issue.
 
 ## Cost
 
 - The first start takes one strict read and one write on shard 0 longer, and a node that `init` or `restore` has created serves only once it has reached shard 0. Later starts do not wait.
 - A migrated cluster's node, until the topology first changes, serves only once it has heard one peer.
-- Two clusters that earlier releases have both created with one id still cannot be told apart.
 - An archiver that starts before its nodes compares the archive's value only at its next poll of the topology.
 - The handshake of peers does not carry the value. An original node of the earlier cluster that starts with its old directory still gets a link, although its topology is refused.

@@ -51,9 +51,12 @@ absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc:
   if (status.error_code() == grpc::PERMISSION_DENIED)
     return absl::PermissionDeniedError(status.error_message());
   if (!status.ok()) return absl::UnavailableError(describe_failure(status));
-  return TopologyReport{response.cluster_id(), response.version(), decode_topology(response.topology()),
+  return TopologyReport{response.cluster_id(),
+                        response.version(),
+                        decode_topology(response.topology()),
                         static_cast<ClusterVersion>(response.newest_cluster_version()),
-                        response.outdated_reader_address()};
+                        response.outdated_reader_address(),
+                        response.requires_grants()};
 }
 
 TopologyClient::TopologyClient(ClusterConfig config, std::shared_ptr<grpc::ChannelCredentials> credentials)
@@ -70,10 +73,28 @@ std::optional<Topology> TopologyClient::find_topology() {
   return topology_;
 }
 
-Topology TopologyClient::fetch_topology() {
+std::optional<Topology> TopologyClient::find_topology_for_node() {
+  topology_.reset();
+  std::map<ClusterIncarnation, std::vector<std::string>> addresses_by_incarnation;
+  for (const auto& [address, report] : poll_nodes()) {
+    if (!report.topology || !topology_) continue;
+    if (report.topology->incarnation != kUnknownIncarnation)
+      addresses_by_incarnation[report.topology->incarnation].push_back(address);
+    if (topology_->cluster_version < kVersion6 && report.requires_grants) topology_->requires_grants = true;
+  }
+  if (addresses_by_incarnation.size() <= 1) return topology_;
+  throw std::runtime_error(
+      fmt::format("the nodes at {} belong to another cluster with the id {} than those at {}; stop the nodes "
+                  "that have the "
+                  "data directory of an earlier cluster",
+                  fmt::join(addresses_by_incarnation.begin()->second, ", "), config_.cluster_id,
+                  fmt::join(addresses_by_incarnation.rbegin()->second, ", ")));
+}
+
+Topology TopologyClient::require_topology(std::optional<Topology> (TopologyClient::*find)()) {
   // gRPC 1.51 now and then fails a connection in progress.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    if (std::optional<Topology> topology = find_topology()) return *std::move(topology);
+    if (std::optional<Topology> topology = (this->*find)()) return *std::move(topology);
   }
   throw std::runtime_error(denial_.empty() ? "no node of the cluster answers; " + last_error_ : denial_);
 }

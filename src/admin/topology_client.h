@@ -34,6 +34,7 @@ struct TopologyReport {
   ClusterVersion newest_cluster_version = 0;
   // Empty unless an archiver or a backup without that version is reading from the node.
   std::string outdated_reader_address;
+  bool requires_grants = false;
 };
 
 // Fails with kPermissionDenied if the node refuses the caller, and otherwise with kUnavailable.
@@ -50,7 +51,12 @@ class TopologyClient {
   // Returns the latest topology of the nodes that answer, or none if no node does.
   std::optional<Topology> find_topology();
   // Like find_topology, but fails if no node answers.
-  Topology fetch_topology();
+  Topology fetch_topology() { return require_topology(&TopologyClient::find_topology); }
+  // Like find_topology, for the data directory of a node that joins or is rebuilt. Fails if the nodes have
+  // different incarnations. Before kVersion6, it sets requires_grants if any node requires them.
+  std::optional<Topology> find_topology_for_node();
+  // Like find_topology_for_node, but fails if no node answers.
+  Topology fetch_topology_for_node() { return require_topology(&TopologyClient::find_topology_for_node); }
 
   // Each change returns once shard 0 has confirmed it, and the connected nodes have saved it.
   void add_node(const NodeRegistration& node, Duration timeout);
@@ -91,6 +97,7 @@ class TopologyClient {
   const Topology& get_topology() const { return topology_.value(); }
 
  private:
+  Topology require_topology(std::optional<Topology> (TopologyClient::*find)());
   // `describe_wait` returns an empty string once the wait is over, and otherwise what it is for.
   void wait_for_topology(Duration timeout, const std::function<void()>& on_poll,
                          const std::function<std::string(const Topology&)>& describe_wait);

@@ -10,6 +10,7 @@
 #include "config/sample_config.h"
 #include "server/provisioning.h"
 #include "server/server.h"
+#include "storage/grant_marker.h"
 #include "storage/topology_file.h"
 
 namespace tideline {
@@ -34,7 +35,12 @@ struct ServerFlags {
 Topology read_saved_topology(const ClusterConfig& config, const ServerFlags& flags) {
   const std::optional<SavedTopology> saved =
       get_value_or_throw(read_topology_file(flags.topology_directory, config.cluster_id, flags.versions));
-  if (saved) return saved->topology;
+  if (saved) {
+    Topology topology = saved->topology;
+    if (topology.cluster_version < kVersion6)
+      topology.requires_grants = has_grant_marker(flags.topology_directory);
+    return topology;
+  }
   throw std::runtime_error(fmt::format("--topology-from {} has no intact file `topology` of cluster {}",
                                        flags.topology_directory, config.cluster_id));
 }
@@ -89,16 +95,17 @@ TopologyClient connect_to_peers(const ClusterConfig& config, NodeId node) {
 
 std::optional<Topology> find_topology_for_rebuild(const ClusterConfig& config, NodeId node) {
   std::string cause = "no other node answers";
-  std::string denial;
+  std::optional<TopologyClient> client;
   try {
-    TopologyClient client = connect_to_peers(config, node);
-    if (std::optional<Topology> topology = client.find_topology()) return topology;
-    denial = client.get_denial();
+    client.emplace(connect_to_peers(config, node));
   } catch (const std::runtime_error& error) {
     cause = error.what();
   }
-  // The cluster file still lists a node that was removed.
-  if (!denial.empty()) throw std::runtime_error(denial);
+  if (client) {
+    if (std::optional<Topology> topology = client->find_topology_for_node()) return topology;
+    // The cluster file still lists a node that was removed.
+    if (!client->get_denial().empty()) throw std::runtime_error(client->get_denial());
+  }
   fmt::print("taking the nodes from the cluster file, which must have those of `tideline init`, because {}\n",
              cause);
   return std::nullopt;
@@ -160,7 +167,7 @@ void add_server_commands(CLI::App& app, const ClusterVersions& versions) {
   add_tls_option(join, *flags);
   join.callback([=] {
     update_data_directories(*flags, "initialized", [&](const ClusterConfig& config, NodeId node) {
-      return join_cluster(config, node, connect_to_peers(config, node).fetch_topology(), versions);
+      return join_cluster(config, node, connect_to_peers(config, node).fetch_topology_for_node(), versions);
     });
   });
 

@@ -208,7 +208,8 @@ class FeedReader {
   void set_start_time(const v1::FeedBatch& batch) {
     const uint64_t age_us = (Clock::now() - start_time_) / std::chrono::microseconds(1);
     uint64_t advance_us = age_us;
-    for (const v1::ClockStep& step : batch.clock_steps()) advance_us += step.age() <= age_us ? step.size() : 0;
+    for (const v1::ClockStep& step : batch.clock_steps())
+      advance_us += step.age() <= age_us ? step.size() : 0;
     if (request_.start_time() == 0 && batch.node_time() > advance_us)
       request_.set_start_time(batch.node_time() - advance_us);
   }

@@ -191,11 +191,24 @@ class UnfinalizedAccessTest : public AccessTest {
   }
 };
 
-// A fix makes the call fail with PERMISSION_DENIED.
-TEST_F(UnfinalizedAccessTest, ExpectedFailureIfANodeRestartsAfterTheLastGrantIsDeleted) {
-  cluster_.stop_node(0);
+TEST_F(UnfinalizedAccessTest, RestartedNodeAllowsNothing) {
+  cluster_.stop_all_nodes();
   cluster_.start_node(0);
-  EXPECT_TRUE(wait_until([&] { return describe_as_shop().ok(); }));
+  EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
+}
+
+TEST_F(UnfinalizedAccessTest, RebuiltNodeLearnsTheGrantRequirementFromAnyPeer) {
+  const ClusterConfig& config = cluster_.get_config();
+  const auto rebuild_node = [&](NodeId node) {
+    cluster_.stop_node(node);
+    fs::remove_all(config.nodes[node].data_directory);
+    TopologyClient client(config, make_node_credentials(directory_, config.nodes[node].name, {}));
+    ASSERT_TRUE(declare_data_lost(config, node, [&] { return client.fetch_topology_for_node(); }).ok());
+    cluster_.start_node(node);
+  };
+  rebuild_node(2);
+  rebuild_node(0);
+  EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
 }
 
 TEST_F(UnfinalizedAccessTest, GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized) {

@@ -266,15 +266,53 @@ TEST_F(ForeignTopologyTest, NewNodeTakesNoIncarnationFromAPeer) {
   const ClusterConfig& config = cluster_.get_config();
   Topology foreign = initial;
   foreign.version = initial.get_next_version();
+  foreign.original_fingerprint = initial.compute_fingerprint();
   foreign.incarnation = 7;
+  throw_on_error(register_node(foreign, {"new-1", "new", "127.0.0.1:1", "127.0.0.1:2", false}));
   // Node 2 stands for a node with the directory of an earlier cluster.
   throw_on_error(
       write_topology_file(config.nodes[2].data_directory, config.cluster_id, {kVersion6, foreign}));
   cluster_.start_node(2);
   cluster_.start_node(1);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(1).start_count() > 0; }));
   cluster_.start_node(0);
   ASSERT_TRUE(wait_until([&] { return cluster_.get_status(1).state() == v1::NodeStatus::SERVING; }));
   EXPECT_NE(describe_cluster(1).incarnation(), foreign.incarnation);
+  EXPECT_THAT([&] { client_.fetch_topology_for_node(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("belong to another cluster")));
+}
+
+TEST_F(TopologyTest, NodeThatFirstStartsAfterShard0HasMovedToAnAddedNodeServes) {
+  const ClusterConfig& config = cluster_.get_config();
+  const std::filesystem::path& directory = config.nodes[2].data_directory;
+  const auto initial = get_value_or_throw(read_topology_file(directory, config.cluster_id, {}));
+  // The first election needs all three nodes, so node 2 is set back to its topology of `init` afterwards.
+  cluster_.start_all_nodes();
+  cluster_.stop_node(2);
+  throw_on_error(write_topology_file(directory, config.cluster_id, initial.value()));
+  add_node();
+  throw_on_error(join_cluster(grown_config_, 0, client_.fetch_topology()));
+  const auto server = get_value_or_throw(start_server(grown_config_, {.node = 0}));
+  ASSERT_TRUE(wait_until([&] { return client_.fetch_topology().nodes.at(3).is_active(); }));
+  const ReplicaNodes replicas = client_.move_replica({0, "c-1", "new-1", true}, kTestTimeout);
+  client_.wait_until_moved(0, replicas, kTestTimeout);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_status(0).shards(0).leader() == "new-1"; }));
+  cluster_.start_node(2);
+  EXPECT_TRUE(
+      wait_until([&] { return describe_cluster(2).incarnation() == describe_cluster(0).incarnation(); }));
+}
+
+// A fix makes the second cluster refuse the token.
+TEST_F(TopologyTest, ExpectedFailureIfAnEarlierReleaseCreatedTwoClustersWithOneId) {
+  v1::Transaction transaction = make_put("a/1", "value");
+  for (int index = 0; index < 2; ++index) {
+    cluster_.initialize_nodes({.newest = kVersion5});
+    cluster_.start_all_nodes();
+    TopologyClient(cluster_.get_config(), make_admin_credentials({}, "")).finalize_upgrade(kTestTimeout);
+    const v1::Answer answer = execute_transaction(cluster_.connect_to_node(0), transaction);
+    EXPECT_EQ(answer.outcome(), v1::COMMITTED);
+    transaction.add_tokens(answer.token());
+  }
 }
 
 TEST_F(TopologyTest, NodesThatWereRebuiltTogetherWithoutPeersWaitForTheTopology) {

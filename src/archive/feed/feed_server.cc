@@ -42,7 +42,7 @@ std::shared_ptr<const Topology> read_node_topology(const ClusterConfig& config, 
 FeedAccess::FeedAccess(const ClusterConfig& config, NodeId node)
     : node_name(config.nodes[node].name),
       credentials(get_value_or_throw(authorizer.make_credentials(
-          config, find_node_tls_files(config, node),
+          config, find_node_tls_files(config, node), config.nodes[node].data_directory,
           [config, node] { return read_node_topology(config, node); },
           // An archiver offers nodes nothing, so it need not track their removals.
           Authorizer::NodeCallers::kRefused))) {}

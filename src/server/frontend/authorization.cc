@@ -6,6 +6,7 @@
 #include "config/cluster_config.h"
 #include "server/access/access_policy.h"
 #include "server/logging.h"
+#include "storage/grant_marker.h"
 
 namespace tideline {
 
@@ -17,9 +18,10 @@ bool is_node_removed(const Topology& topology, const std::string& node_name) {
 }
 
 absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> Authorizer::make_credentials(
-    const ClusterConfig& config, const std::optional<TlsFiles>& files, TopologyGetter get_topology,
-    NodeCallers node_callers) {
+    const ClusterConfig& config, const std::optional<TlsFiles>& files,
+    const std::filesystem::path& data_directory, TopologyGetter get_topology, NodeCallers node_callers) {
   files_ = files;
+  data_directory_ = data_directory;
   get_topology_ = std::move(get_topology);
   node_callers_ = node_callers;
   const Topology topology = config.make_topology();
@@ -51,11 +53,19 @@ absl::Status Authorizer::reload_policy(const AccessRules& rules,
 
 void Authorizer::set_policy(std::shared_ptr<AccessPolicy> policy, const AccessRules& rules) {
   const std::shared_ptr<const Topology> topology = get_topology_();
-  const std::lock_guard lock(mutex_);
-  if (!rules.grants.empty() || topology->requires_grants) requires_grants_ = true;
-  is_topology_pending_ = node_callers_ == NodeCallers::kAccepted && topology->version == 0;
+  const bool has_marker = has_grant_marker(data_directory_);
+  const bool is_node = node_callers_ == NodeCallers::kAccepted;
+  std::unique_lock lock(mutex_);
+  if (!rules.grants.empty() || topology->requires_grants || has_marker) requires_grants_ = true;
+  is_topology_pending_ = is_node && topology->version == 0;
   policy_ = std::move(policy);
   ++policy_version_;
+  lock.unlock();
+  if (!is_node || !requires_grants_) return;
+  // A failing disk must not keep a revocation from applying. The next load tries again.
+  if (const absl::Status status = write_grant_marker(data_directory_); !status.ok())
+    log_error_event("cannot record that the node requires grants",
+                    {{"cause", std::string(status.message())}});
 }
 
 bool Authorizer::requires_grants() const {

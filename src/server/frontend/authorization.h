@@ -7,6 +7,7 @@
 #include <openssl/x509.h>
 
 #include <atomic>
+#include <filesystem>
 #include <functional>
 #include <mutex>
 
@@ -48,10 +49,10 @@ class Authorizer {
 
   // Returns the credentials of a server whose callers this object checks. Without `files`, callers have no
   // identities, and every call is permitted. `get_topology` returns the latest topology that the process
-  // knows.
+  // knows. `data_directory` is that of the process's node. With kAccepted, the process has opened it.
   absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
-      const ClusterConfig& config, const std::optional<TlsFiles>& files, TopologyGetter get_topology,
-      NodeCallers node_callers);
+      const ClusterConfig& config, const std::optional<TlsFiles>& files,
+      const std::filesystem::path& data_directory, TopologyGetter get_topology, NodeCallers node_callers);
   // Reads the certificates again, and applies them and `rules` to all further checks. If they are invalid or
   // `reload_others` fails, nothing changes.
   absl::Status reload_policy(const AccessRules& rules,
@@ -73,8 +74,8 @@ class Authorizer {
     return access.policy_version == policy_version_ && !access.has_expired();
   }
 
-  // True if this process has loaded a grant, or if Topology::requires_grants was set at a load. A flag that
-  // is set later waits for the next load, because the first grants reach the nodes one at a time.
+  // True if this process or its node has loaded a grant, or if Topology::requires_grants was set at a load. A
+  // flag that is set later waits for the next load, because the first grants reach the nodes one at a time.
   bool requires_grants() const;
 
   // Logs at most one denial of `caller` per minute.
@@ -93,6 +94,7 @@ class Authorizer {
 
   std::optional<TlsFiles> files_;
   std::vector<std::string> site_prefixes_;
+  std::filesystem::path data_directory_;
   TopologyGetter get_topology_;
   NodeCallers node_callers_ = NodeCallers::kRefused;
   std::shared_ptr<ReloadableCredentials> credentials_;

@@ -71,7 +71,8 @@ absl::Status Frontend::start_serving() {
   std::call_once(reflection_flag, grpc::reflection::InitProtoReflectionServerBuilderPlugin);
   const auto credentials = services_.authorizer.make_credentials(
       runtime_.get_config(), find_node_tls_files(runtime_.get_config(), runtime_.get_options().node),
-      [this] { return runtime_.get_current_topology(); }, Authorizer::NodeCallers::kAccepted);
+      runtime_.get_node_config().data_directory, [this] { return runtime_.get_current_topology(); },
+      Authorizer::NodeCallers::kAccepted);
   if (!credentials.ok()) return credentials.status();
   const absl::StatusOr<size_t> connection_limit = compute_connection_limit(sysconf(_SC_OPEN_MAX));
   if (!connection_limit.ok()) return connection_limit.status();

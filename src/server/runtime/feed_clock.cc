@@ -18,8 +18,8 @@ void FeedClock::record_trailing_clock(Time now, uint64_t trailing_clock) {
   if (periods_.size() > kMaxStepCount + 1) merge_periods(now);
 }
 
-// Extends one period over the next, which makes the calls of the latter start earlier. It selects the pair for
-// which that is the smallest fraction of the calls' age.
+// Extends one period over the next, which makes the calls of the latter start earlier. It selects the pair
+// for which that is the smallest fraction of the calls' age.
 void FeedClock::merge_periods(Time now) {
   const auto compute_cost = [&](size_t index) {
     const Duration age = now - periods_[index + 1].end_time + Duration(1);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "config/stored_config.h"
+#include "storage/grant_marker.h"
 #include "storage/topology_file.h"
 
 namespace tideline {
@@ -46,8 +47,12 @@ absl::StatusOr<NodeSetup> make_node_setup(const ClusterConfig& config, NodeId no
 }
 
 absl::Status save_node_setup(const NodeSetup& setup) {
-  return write_topology_file(setup.config.nodes[setup.node].data_directory, setup.config.cluster_id,
-                             {setup.cluster_version, setup.config.make_topology()});
+  const std::filesystem::path& directory = setup.config.nodes[setup.node].data_directory;
+  const Topology topology = setup.config.make_topology();
+  if (topology.requires_grants) {
+    if (absl::Status status = write_grant_marker(directory); !status.ok()) return status;
+  }
+  return write_topology_file(directory, setup.config.cluster_id, {setup.cluster_version, topology});
 }
 
 }  // namespace tideline

@@ -8,15 +8,6 @@
 #include "server/logging.h"
 
 namespace tideline {
-namespace {
-
-// A peer may have the directory of an earlier cluster, so a new node takes its incarnation from shard 0. But
-// it cannot reach a leader of shard 0 on a node that it does not know.
-bool may_adopt_from_peer(const Topology& present, const Topology& offered) {
-  return present.incarnation != kUnknownIncarnation || offered.nodes.size() > present.nodes.size();
-}
-
-}  // namespace
 
 TopologyCache::TopologyCache(std::filesystem::path data_directory, std::string cluster_id,
                              const Topology& topology, const ClusterVersions& versions, Listener listener)
@@ -101,8 +92,16 @@ void TopologyCache::adopt_offers(const std::stop_token& stop_token) {
     lock.unlock();
     const std::optional<Topology> topology = decode_topology(bytes);
     std::string error = topology ? "" : "this release cannot decode it";
-    if (topology && may_adopt_from_peer(*get_topology(), *topology))
+    const std::shared_ptr<const Topology> present = get_topology();
+    // One peer may have the directory of an earlier cluster. See TopologyAnnouncer for added nodes.
+    if (topology && present->incarnation != kUnknownIncarnation) {
       error = std::string(adopt_topology(*topology).message());
+    } else if (topology && topology->nodes.size() > present->nodes.size()) {
+      error =
+          "it has added nodes, which shard 0 or most nodes of `tideline init` must confirm; if those have "
+          "been "
+          "removed, delete this node's data directory and run `tideline rebuild`";
+    }
     // The peers repeat their offers.
     if (!error.empty() && error != last_error)
       spdlog::error("cannot adopt the topology of a peer: {}", error);

@@ -200,6 +200,7 @@ class TopologyService final : public v1::TopologyAdmin::Service {
     response.set_version(topology->version);
     response.set_newest_cluster_version(runtime_.get_options().versions.newest);
     response.set_outdated_reader_address(runtime_.get_outdated_reader().get_address(read_monotonic_clock()));
+    response.set_requires_grants(authorizer_.requires_grants());
     // A derived topology stands for the cluster's only once the node has accepted it.
     if (topology->version == 0 && runtime_.get_incarnation() == kUnknownIncarnation) return;
     if (topology->version >= min_version) response.set_topology(encode(*topology));
