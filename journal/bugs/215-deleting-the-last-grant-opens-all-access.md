@@ -25,5 +25,6 @@ Nodes report the flag with their topology, and `join` and `rebuild` create the f
 | Store the flag in the topology before version 6 | 0.3.0 must be able to decode that. |
 
 **Cost.** One field and one version of the topology, one file and one setting. A cluster file that lacks its grants by mistake now refuses all clients of that node.
-A node that is rebuilt while no peer of this release answers has only its cluster file until it learns a topology with the flag. One that was down for all the time that grants existed applies the flag from its next load.
+A node that is rebuilt while no peer of this release answers has only its cluster file until it learns a topology with the flag, so until `finalize-upgrade` at the earliest.
+That remains a known issue (`ExpectedFailureIfANodeIsRebuiltWithoutPeers`): its directory equals that of a cluster that never had grants. `--topology-from` avoids it. One that was down for all the time that grants existed applies the flag from its next load.
 Grants that only 0.3.0 has loaded leave no trace, so such a cluster equals one that never had any.

@@ -211,6 +211,15 @@ TEST_F(UnfinalizedAccessTest, RebuiltNodeLearnsTheGrantRequirementFromAnyPeer) {
   EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
 }
 
+// A fix makes the call fail with PERMISSION_DENIED.
+TEST_F(UnfinalizedAccessTest, ExpectedFailureIfANodeIsRebuiltWithoutPeers) {
+  cluster_.stop_node(0);
+  fs::remove_all(cluster_.get_config().nodes[0].data_directory);
+  ASSERT_TRUE(declare_data_lost(cluster_.get_config(), 0, /*fetch_topology=*/{}).ok());
+  cluster_.start_node(0);
+  EXPECT_TRUE(wait_until([&] { return describe_as_shop().ok(); }));
+}
+
 TEST_F(UnfinalizedAccessTest, GrantRequirementIsStoredOnlyOnceTheUpgradeIsFinalized) {
   const ClusterConfig& config = cluster_.get_config();
   EXPECT_EQ(describe_as_shop().error_code(), grpc::PERMISSION_DENIED);
