@@ -294,6 +294,7 @@ TEST_F(TopologyTest, NodeThatFirstStartsAfterShard0HasMovedToAnAddedNodeServes) 
   throw_on_error(join_cluster(grown_config_, 0, client_.fetch_topology()));
   const auto server = get_value_or_throw(start_server(grown_config_, {.node = 0}));
   ASSERT_TRUE(wait_until([&] { return client_.fetch_topology().nodes.at(3).is_active(); }));
+  client_.set_permitted_sites({{"a", {"a", "b", "c", "new"}}}, kTestTimeout);
   const ReplicaNodes replicas = client_.move_replica({0, "c-1", "new-1", true}, kTestTimeout);
   client_.wait_until_moved(0, replicas, kTestTimeout);
   ASSERT_TRUE(wait_until([&] { return cluster_.get_status(0).shards(0).leader() == "new-1"; }));

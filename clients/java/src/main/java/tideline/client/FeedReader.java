@@ -188,8 +188,7 @@ final class FeedReader {
   private void setStartTime(FeedBatch batch) {
     long ageUs = (long) (1000 * (client.getTime() - startTime));
     long advanceUs = ageUs;
-    for (ClockStep step : batch.getClockStepsList())
-      advanceUs += step.getAge() <= ageUs ? step.getSize() : 0;
+    for (ClockStep step : batch.getClockStepsList()) advanceUs += step.getAge() <= ageUs ? step.getSize() : 0;
     if (request.getStartTime() == 0 && batch.getNodeTime() > advanceUs)
       request.setStartTime(batch.getNodeTime() - advanceUs);
   }
