@@ -1,6 +1,7 @@
 #include "import/csv_header.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <sstream>
@@ -36,6 +37,16 @@ CsvHeader parse_header(std::string_view text, char delimiter, uint64_t line_numb
     header.column_names.clear();
   }
   return header;
+}
+
+PrecedingLine parse_preceding_line(std::string_view text, char delimiter, uint64_t line_number) {
+  PrecedingLine line{line_number, std::string(text), parse_header(text, delimiter, line_number).column_names};
+  if (!line.fields.empty()) return line;
+  // A record with a misplaced quote or another encoding must not pass for a title.
+  line.text.resize(std::min(text.size(), text.find_first_of("\r\n")));
+  line.fields = absl::StrSplit(line.text, delimiter);
+  for (std::string& field : line.fields) field = std::string(trim_whitespace(field));
+  return line;
 }
 
 }  // namespace
@@ -83,9 +94,9 @@ CsvHeader seek_csv_header(std::istream& input, const std::vector<std::string>& r
   }
   for (const std::string& name : required_names) best_header.require_column(name, hint);
   for (size_t index = 0; index < skipped_records.size(); ++index) {
-    CsvHeader record = parse_header(skipped_records[index], best_header.delimiter, index + 1);
-    if (record.column_names.size() == best_header.column_names.size())
-      best_header.preceding_records[record.line_number] = std::move(record.column_names);
+    PrecedingLine line = parse_preceding_line(skipped_records[index], best_header.delimiter, index + 1);
+    if (!std::ranges::all_of(line.fields, &std::string::empty))
+      best_header.preceding_lines.push_back(std::move(line));
   }
   input.seekg(text.data() - prefix.data());
   return best_header;

@@ -2,19 +2,25 @@
 #pragma once
 
 #include <istream>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 namespace tideline {
 
+// A line above the header that has a field other than whitespace.
+struct PrecedingLine {
+  uint64_t line_number = 0;
+  std::string text;
+  // Without surrounding whitespace.
+  std::vector<std::string> fields;
+};
+
 struct CsvHeader {
   std::vector<std::string> column_names;
   char delimiter = ',';
   uint64_t line_number = 1;
-  // The fields of the earlier records that have one for each column, by line number.
-  std::map<uint64_t, std::vector<std::string>> preceding_records;
+  std::vector<PrecedingLine> preceding_lines;
 
   // Ignores ASCII case. Throws InputError if several columns have `name`.
   std::optional<size_t> find_column(const std::string& name) const;

@@ -1,6 +1,5 @@
 #include "import/csv_reader.h"
 
-#include <algorithm>
 #include <span>
 
 #include "import/csv_header.h"
@@ -26,33 +25,13 @@ void read_data_records(std::istream& input, const CsvHeader& header,
   });
 }
 
-// Sorting a file moves its header after some of its records, which must not pass for titles.
-void refuse_data_before_header(const CsvHeader& header, size_t partition_index,
-                               std::span<const size_t> integer_indexes,
-                               std::span<const size_t> bytes_indexes) {
-  for (const auto& entry : header.preceding_records) {
-    const std::vector<std::string>& fields = entry.second;
-    const auto has_value = [&](size_t index) { return !fields[index].empty(); };
-    const auto is_number = [&](size_t index) {
-      return has_value(index) && fields[index].find_first_not_of("0123456789+-., ") == std::string::npos;
-    };
-    const bool has_row = std::ranges::any_of(integer_indexes, has_value)
-                             ? std::ranges::any_of(integer_indexes, is_number)
-                             : std::ranges::any_of(bytes_indexes, has_value);
-    if (has_value(partition_index) && has_row)
-      throw InputError(entry.first, fmt::format("a record precedes the header of line {}; move the header "
-                                                "above it, or delete the line if it is a title",
-                                                header.line_number));
-  }
-}
-
 void set_value(InputRow& row, Kind kind, std::string_view text, std::string_view column_name) {
   row.kind = kind;
   row.integer = kind == Kind::kInteger ? parse_input_integer(text, column_name, row.line_number) : 0;
   row.bytes = kind == Kind::kInteger ? std::string_view() : text;
 }
 
-void read_row_records(std::istream& input, InputRowVisitor visit_row) {
+void read_row_records(std::istream& input, InputRowVisitor visit_row, SkipReporter report_skip) {
   const CsvHeader header =
       seek_csv_header(input, {"partition", "item"},
                       "; for other columns, pass --partition COLUMN, and --integer COLUMN or --bytes COLUMN");
@@ -62,10 +41,13 @@ void read_row_records(std::istream& input, InputRowVisitor visit_row) {
   const std::optional<size_t> bytes_index = header.find_column("bytes");
   if (!integer_index && !bytes_index)
     throw InputError(header.line_number, R"(expected a column "integer" or "bytes")");
-  const auto make_span = [](const std::optional<size_t>& index) {
-    return index ? std::span(&*index, 1) : std::span<const size_t>();
-  };
-  refuse_data_before_header(header, partition_index, make_span(integer_index), make_span(bytes_index));
+  // With a column of bytes, an item without a value is a row too.
+  const std::vector<size_t> text_indexes =
+      bytes_index ? std::vector{item_index, *bytes_index} : std::vector<size_t>();
+  check_title_lines(header,
+                    {partition_index,
+                     integer_index ? std::span(&*integer_index, 1) : std::span<const size_t>(), text_indexes},
+                    report_skip);
   read_data_records(input, header, [&](const CsvRecord& record) {
     InputRow row{{parse_csv_key(record.fields[partition_index], "partition", record.line_number),
                   parse_csv_key(record.fields[item_index], "item", record.line_number)},
@@ -80,7 +62,8 @@ void read_row_records(std::istream& input, InputRowVisitor visit_row) {
   });
 }
 
-void read_partition_records(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
+void read_partition_records(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row,
+                            SkipReporter report_skip) {
   std::vector<std::string> names = mapping.integer_columns;
   names.insert(names.end(), mapping.bytes_columns.begin(), mapping.bytes_columns.end());
   const size_t item_count = names.size();
@@ -90,8 +73,10 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
   column_indexes.reserve(names.size());
   for (const std::string& name : names) column_indexes.push_back(header.require_column(name));
   const std::span<const size_t> item_indexes = std::span(column_indexes).first(item_count);
-  refuse_data_before_header(header, column_indexes.back(), item_indexes.first(mapping.integer_columns.size()),
-                            item_indexes.subspan(mapping.integer_columns.size()));
+  check_title_lines(header,
+                    {column_indexes.back(), item_indexes.first(mapping.integer_columns.size()),
+                     item_indexes.subspan(mapping.integer_columns.size())},
+                    report_skip);
   read_data_records(input, header, [&](const CsvRecord& record) {
     InputRow row{{parse_csv_key(record.fields[column_indexes.back()], names.back(), record.line_number)},
                  record.line_number};
@@ -108,16 +93,17 @@ void read_partition_records(std::istream& input, const CsvMapping& mapping, Inpu
 
 }  // namespace
 
-void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row) {
+void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row,
+              SkipReporter report_skip) {
   TotalDetector total_detector(mapping.non_total_partitions);
   const auto visit_checked_row = [&](const InputRow& row) {
     total_detector.add_row(row);
     visit_row(row);
   };
   if (mapping.partition_column.empty()) {
-    read_row_records(input, visit_checked_row);
+    read_row_records(input, visit_checked_row, report_skip);
   } else {
-    read_partition_records(input, mapping, visit_checked_row);
+    read_partition_records(input, mapping, visit_checked_row, report_skip);
   }
   total_detector.finish_input();
 }

@@ -4,6 +4,7 @@
 #include <istream>
 #include <vector>
 
+#include "import/csv_titles.h"
 #include "import/input_row.h"
 
 namespace tideline {
@@ -21,6 +22,7 @@ struct CsvMapping {
 
 // The header is the first line with all required columns, and determines the delimiter. `input` must be
 // seekable. Throws InputError.
-void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row);
+void read_csv(std::istream& input, const CsvMapping& mapping, InputRowVisitor visit_row,
+              SkipReporter report_skip);
 
 }  // namespace tideline

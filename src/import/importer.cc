@@ -30,11 +30,14 @@ struct BatchFailure : std::exception {};
 InputSummary validate_input(const ImportOptions& options, ClusterCheck& cluster_check) {
   ReportTimer timer;
   uint64_t row_count = 0;
-  return validate_input_file(options.input, [&](const InputRow& row) {
-    cluster_check.add_row(row);
-    if (++row_count % kRowsPerClockRead == 0 && timer.poll_expiry())
-      options.report_progress(fmt::format("validated {} rows", row_count));
-  });
+  return validate_input_file(
+      options.input,
+      [&](const InputRow& row) {
+        cluster_check.add_row(row);
+        if (++row_count % kRowsPerClockRead == 0 && timer.poll_expiry())
+          options.report_progress(fmt::format("validated {} rows", row_count));
+      },
+      options.report_progress);
 }
 
 ImportProgress open_progress_file(const ImportOptions& options, const InputSummary& input) {

@@ -57,7 +57,7 @@ void check_unique_keys(const InputFile& file, std::vector<uint64_t> key_hashes) 
 
 }  // namespace
 
-void read_input_file(const InputFile& file, InputRowVisitor visit_row) {
+void read_input_file(const InputFile& file, InputRowVisitor visit_row, SkipReporter report_skip) {
   if (std::filesystem::exists(file.path) && !std::filesystem::is_regular_file(file.path))
     throw std::runtime_error(file.path.string() + " is not a regular file; an import reads its file twice");
   std::ifstream input(file.path, std::ios::binary);
@@ -75,7 +75,8 @@ void read_input_file(const InputFile& file, InputRowVisitor visit_row) {
     visit_row(row);
   };
   try {
-    if (file.format == InputFormat::kCsv) return read_csv(input, file.csv_mapping, visit_valid_row);
+    if (file.format == InputFormat::kCsv)
+      return read_csv(input, file.csv_mapping, visit_valid_row, report_skip);
     read_json_lines(input, visit_valid_row);
   } catch (const InputError& error) {
     throw std::runtime_error(file.path.string() + ": " + error.what());
@@ -84,15 +85,18 @@ void read_input_file(const InputFile& file, InputRowVisitor visit_row) {
   }
 }
 
-InputSummary validate_input_file(const InputFile& file, InputRowVisitor visit_row) {
+InputSummary validate_input_file(const InputFile& file, InputRowVisitor visit_row, SkipReporter report_skip) {
   InputSummary summary;
   std::vector<uint64_t> key_hashes;
   PartitionRuns export_runs;
-  read_input_file(file, [&](const InputRow& row) {
-    add_to_summary(row, summary);
-    row.is_from_export ? export_runs.add_row(row) : key_hashes.push_back(hash_key(row));
-    visit_row(row);
-  });
+  read_input_file(
+      file,
+      [&](const InputRow& row) {
+        add_to_summary(row, summary);
+        row.is_from_export ? export_runs.add_row(row) : key_hashes.push_back(hash_key(row));
+        visit_row(row);
+      },
+      report_skip);
   if (!std::move(export_runs).are_partitions_unique())
     read_input_file(file, [&](const InputRow& row) { key_hashes.push_back(hash_key(row)); });
   check_unique_keys(file, std::move(key_hashes));

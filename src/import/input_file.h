@@ -28,9 +28,10 @@ struct InputSummary {
 };
 
 // Visits the rows in order. Throws std::runtime_error with the path, the line and the cause.
-void read_input_file(const InputFile& file, InputRowVisitor visit_row);
+void read_input_file(
+    const InputFile& file, InputRowVisitor visit_row, SkipReporter report_skip = [](const std::string&) {});
 // Like read_input_file, but also throws if a key occurs twice.
-InputSummary validate_input_file(const InputFile& file, InputRowVisitor visit_row);
+InputSummary validate_input_file(const InputFile& file, InputRowVisitor visit_row, SkipReporter report_skip);
 
 // Adds `row` to the count and the checksum of `summary`.
 void add_to_summary(const client::RowView& row, InputSummary& summary);

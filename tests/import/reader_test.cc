@@ -21,16 +21,21 @@ const std::string kJsonRow = R"({"partition":"p","item":"i","integer":"1"})"
                              "\n";
 
 // Returns "PARTITION|ITEM|VALUE" for each row, with bytes in angle brackets.
-std::vector<std::string> read_rows(InputFile file, const std::string& text) {
+std::vector<std::string> read_rows(
+    InputFile file, const std::string& text, SkipReporter report_skip = [](const std::string&) {}) {
   const TemporaryDirectory directory;
   file.path = directory.get_path() / "input";
   std::ofstream(file.path, std::ios::binary) << text;
   std::vector<std::string> rows;
-  validate_input_file(file, [&](const InputRow& row) {
-    const bool is_integer = row.kind == client::Value::Kind::kInteger;
-    rows.push_back(fmt::format("{}|{}|{}", row.partition, row.item,
-                               is_integer ? std::to_string(row.integer) : fmt::format("<{}>", row.bytes)));
-  });
+  validate_input_file(
+      file,
+      [&](const InputRow& row) {
+        const bool is_integer = row.kind == client::Value::Kind::kInteger;
+        rows.push_back(
+            fmt::format("{}|{}|{}", row.partition, row.item,
+                        is_integer ? std::to_string(row.integer) : fmt::format("<{}>", row.bytes)));
+      },
+      report_skip);
   return rows;
 }
 
@@ -236,10 +241,28 @@ TEST(CsvReader, RefusesRecordsThatPrecedeTheHeader) {
               ElementsAre("b|balance|2"));
 }
 
-// Known issue 352. A spreadsheet pads a title in the same way.
-TEST(CsvReader, ExpectedFailureIfARecordWithoutAValuePrecedesTheHeader) {
-  EXPECT_THAT(read_rows(kRowCsv, "a,member/1,,\npartition,item,integer,bytes\nb,balance,2,\n"),
-              ElementsAre("b|balance|2"));
+TEST(CsvReader, RefusesARecordAboveTheHeaderThatIsMalformedOrHasNoValue) {
+  EXPECT_THAT(read_error(kRowCsv, "a,member/1,,\npartition,item,integer,bytes\nb,balance,2,\n"),
+              HasSubstr("line 1: a record precedes"));
+  for (const std::string record :
+       {"1001,1,250,Ann\n", "1001,5,Lee, Ann\n", "1001,5,,\n", "1001,5,Jos\xE9\n", "1001,5,5\" disk\n"}) {
+    EXPECT_THAT(read_error(kAccountCsv, record + "account,balance,name\nb,2,\n"),
+                HasSubstr("line 1: a record precedes"));
+  }
+}
+
+TEST(CsvReader, ReportsEveryLineAboveTheHeaderThatItSkips) {
+  for (const std::string title :
+       {"sep=,", "Accounts", "Accounts,,,", "Accounts,,,,,,", "Account number:,12345",
+        "Balances, members, and names, as of January 5, 2027", "Z\xFCrich"}) {
+    std::vector<std::string> messages;
+    EXPECT_THAT(
+        read_rows(kRowCsv,
+                  "\xEF\xBB\xBF" + title + "\r\n,,,\r\n\r\npartition,item,integer,bytes\r\nb,i,2,\r\n",
+                  [&](const std::string& message) { messages.push_back(message); }),
+        ElementsAre("b|i|2"));
+    EXPECT_THAT(messages, ElementsAre("skipping line 1 as a title above the header: " + quote_input(title)));
+  }
 }
 
 TEST(CsvReader, TakesABlankFieldBesideAnIntegerAsEmpty) {
