@@ -171,6 +171,41 @@ def test_revocation_ends_feed_streams_whose_consumer_does_not_read(cluster, tmp_
         wait_until(can_open_as_many_streams)
 
 
+def test_reload_ends_only_the_feed_streams_whose_read_grant_has_changed(cluster):
+    def read_until_row(call, partition):
+        for batch in map(feed_pb2.FeedBatch.FromString, call):
+            if any(change.partition == partition for entry in batch.transactions for change in entry.changes):
+                return
+
+    cluster.create_certificates("unchanged", "narrowed")
+    cluster.reload_rules(GRANTS | {"unchanged": FULL_GRANT, "narrowed": FULL_GRANT})
+    request = feed_pb2.FeedRequest(partition_prefix=b"tokyo/").SerializeToString()
+    with ExitStack() as stack:
+        calls = []
+        for name in ("unchanged", "narrowed"):
+            channel = stack.enter_context(cluster.open_channel(cluster.find_feed_address(), f"client-{name}"))
+
+            def start_stream():
+                call = start_call(channel, FEED_METHOD, [request], wait_for_ready=True)
+                return get_first_status(call) == StatusCode.OK and not calls.append(call)
+
+            wait_until(start_stream)
+        cluster.reload_rules(GRANTS | {"unchanged": ([""], []), "narrowed": (["tokyo/"], [])})
+        cluster.run_command("put", "tokyo/after-reload", "name", "x", "--timeout=120")
+        read_until_row(calls[0], b"tokyo/after-reload")
+        with pytest.raises(grpc.RpcError, match="has reloaded"):
+            read_until_row(calls[1], b"tokyo/after-reload")
+
+
+def test_archiver_closes_a_connection_without_a_stream(cluster):
+    cluster.reload_rules(GRANTS)
+    states = []
+    with cluster.open_channel(cluster.find_feed_address(), "client-client") as channel:
+        channel.subscribe(states.append, try_to_connect=True)
+        wait_until(lambda: grpc.ChannelConnectivity.READY in states[:-1], timeout=60)
+        channel.unsubscribe(states.append)
+
+
 def fetch_failed_reload_count(cluster):
     address = tomllib.loads(cluster.config_text)["nodes"][0]["metrics_address"]
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -18,6 +18,8 @@ constexpr int kHandshakeTimeoutMs = 10'000;
 // A connection ends if its consumer is gone. That also ends a write that waits for it.
 constexpr int kKeepaliveIntervalMs = 30'000;
 constexpr int kKeepaliveTimeoutMs = 60'000;
+// A connection without a stream ends after this time, so that such connections cannot keep all slots.
+constexpr int kIdleConnectionTimeoutMs = 5'000;
 constexpr int kMaxRequestBytes = 64 << 10;
 
 // The other descriptors are for the spool, the store and the nodes.
@@ -64,6 +66,7 @@ FeedServer::FeedServer(ReplicaClient& client, const Archive& archive, FeedAccess
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS, kIdleConnectionTimeoutMs);
   builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);

@@ -52,15 +52,15 @@ class FeedService::Stream {
         writer_(writer),
         incarnation_(service.sources_.client.get_incarnation()),
         token_codec_(service.sources_.client.get_cluster_id(), incarnation_),
-        access_(service.authorizer_.check_reader(context, CertificateRole::kClient,
-                                                 request.partition_prefix())) {}
+        access_(check_access()),
+        permissions_(access_.permissions) {}
 
   void send_batches() {
     check_request();
     const std::optional<uint64_t> start_clock = decode_cursor("cursor", request_.cursor());
     const std::optional<uint64_t> end_clock = decode_cursor("end_cursor", request_.end_cursor());
     live_feed_ = service_.acquire_live_feed();
-    builder_.emplace(request_, access_.permissions.get(), token_codec_,
+    builder_.emplace(request_, permissions_.get(), token_codec_,
                      start_clock              ? *start_clock
                      : request_.from_oldest() ? kOldestClock
                                               : find_start_clock(),
@@ -82,6 +82,24 @@ class FeedService::Stream {
   }
 
  private:
+  CallerAccess check_access() const {
+    return service_.authorizer_.check_reader(context_, CertificateRole::kClient, request_.partition_prefix());
+  }
+
+  // A reload that leaves the caller's reads as they are does not end its stream.
+  void renew_access() {
+    // The consumer repeats the call from its cursor, with its renewed certificate.
+    if (access_.has_expired()) throw StreamError(grpc::UNAVAILABLE, "the caller's certificate has expired");
+    if (service_.authorizer_.is_current(access_)) return;
+    access_ = check_access();
+    const Permissions* const permissions = access_.permissions.get();
+    const bool has_same_reads = permissions != nullptr && permissions_ != nullptr
+                                    ? permissions->has_same_reads(*permissions_)
+                                    : permissions == permissions_.get();
+    if (!access_.status.ok() || !has_same_reads)
+      throw StreamError(grpc::UNAVAILABLE, "the archiver has reloaded its grants and certificates");
+  }
+
   void check_request() const {
     check_status(access_.status);
     check_status(check_feed_cluster(request_, service_.sources_.client.get_cluster_id()));
@@ -143,10 +161,7 @@ class FeedService::Stream {
   }
 
   void send_batch(const v1::FeedBatch& batch) {
-    // The consumer repeats the call from its cursor, with its renewed certificate.
-    if (access_.has_expired()) throw StreamError(grpc::UNAVAILABLE, "the caller's certificate has expired");
-    if (!service_.authorizer_.is_current(access_))
-      throw StreamError(grpc::UNAVAILABLE, "the archiver has reloaded its grants and certificates");
+    renew_access();
     if (!writer_.Write(batch)) throw StreamError(grpc::UNAVAILABLE, "the stream has ended");
     last_send_time_ = read_monotonic_clock();
   }
@@ -229,7 +244,9 @@ class FeedService::Stream {
   grpc::ServerWriter<v1::FeedBatch>& writer_;
   const ClusterIncarnation incarnation_;
   const TokenCodec token_codec_;
-  const CallerAccess access_;
+  CallerAccess access_;
+  // Those at the start of the stream, which builder_ uses.
+  const std::shared_ptr<const Permissions> permissions_;
   std::shared_ptr<SharedFeed> live_feed_;
   std::optional<BatchBuilder> builder_;
   const Time start_time_ = read_monotonic_clock();

@@ -21,6 +21,7 @@ class PrefixSet {
   // True if `text` starts with one of the prefixes.
   bool matches_text(std::string_view text) const;
   bool is_empty() const { return prefixes_.empty(); }
+  bool operator==(const PrefixSet&) const = default;
 
  private:
   // Ascending. None starts with another, so only the last one that is not above a text can match it.
@@ -38,6 +39,7 @@ class Permissions {
   absl::Status check_transaction(const Transaction& transaction) const;
 
   bool may_read(std::string_view prefix) const { return readable_.matches_text(prefix); }
+  bool has_same_reads(const Permissions& other) const { return readable_ == other.readable_; }
 
  private:
   absl::Status check_site_prefix(std::string_view partition) const;
