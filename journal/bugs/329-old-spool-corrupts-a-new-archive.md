@@ -6,9 +6,10 @@
 
 **Cause.** A spool knew only its cluster's id.
 
-**Fix.** A spool records the incarnation of the first archive that it finds. Before any upload, the archiver refuses an archive with another one, and names the directory to empty.
+**Fix.** A spool records the cluster's incarnation before it takes any log. The archiver refuses a cluster or an archive with another one, and names the directory to empty.
+The first fix took the value only from the archive, so a spool that had never found one stayed unchecked.
 
-**Test.** `SpoolTest.WithLogItRefusesTheArchiveOfALaterClusterWithTheSameId`. It was seen to fail without the comparison of incarnations.
+**Tests.** `SpoolTest.WithLogItRefusesTheArchiveOfALaterClusterWithTheSameId`, `TakesNoLogBeforeItKnowsTheIncarnationAndThenRemembersIt`, and `test_refuses_the_spool_of_an_earlier_cluster_that_had_no_archive` in `tests/archive/test_archiver_faults.py`. The first and the last were seen to fail without their fixes.
 In the tester's script, `archive status` now fails instead of passing. The script still reports a fault, because nothing is archived until the spools are emptied.
 
-**Cost.** One object in the spools of clusters that were created at cluster version 6. A spool that has never found any archive is still not checked.
+**Cost.** One object in each spool. A new spool takes no log until a node has answered with its topology, which the archiver asks for every 2 s.

@@ -9,6 +9,7 @@
 #include "archive/archive_error.h"
 #include "archive/backup/archiver.h"
 #include "archive/backup/backup.h"
+#include "archive/backup/reload_failure_announcer.h"
 #include "archive/clock_text.h"
 #include "archive/feed/feed_server.h"
 #include "archive/maintenance/access_record.h"
@@ -157,10 +158,12 @@ void run_archiver_process(const BackupFlags& flags) {
   archive::Archive archive(location, client.get_cluster_id(), make_shard_map_source(client),
                            spool.has_found_archive() ? IfMissing::kFail : IfMissing::kCreate);
   try_open_archive(archive, spool);
+  if (client.get_incarnation() != kUnknownIncarnation) spool.record_incarnation(client.get_incarnation());
   archive::AccessRecorder access_recorder(archive, target.config->access);
 
   std::optional<archive::FeedAccess> feed_access;
   std::optional<archive::FeedServer> feed_server;
+  std::optional<archive::ReloadFailureAnnouncer> reload_failure_announcer;
   // The feed keeps running through changes of the topology, unless its node is removed.
   const auto update_feed = [&] {
     ClusterConfig config = *client.get_config();
@@ -183,6 +186,12 @@ void run_archiver_process(const BackupFlags& flags) {
     access_recorder.set_rules(rules);
     return status;
   };
+  const auto update_announcers = [&] {
+    update_feed();
+    // A feed's announcements include the failure.
+    if (feed_server || !has_failed_access_reload()) return reload_failure_announcer.reset();
+    if (!reload_failure_announcer) reload_failure_announcer.emplace(client, flags.spool_directory);
+  };
   update_feed();
   archive::Archiver archiver(std::move(options), client, archive, spool, store_stop_source);
   const auto reload_file = [&] {
@@ -190,7 +199,7 @@ void run_archiver_process(const BackupFlags& flags) {
     reload_access_rules(*target.config, apply_rules);
   };
   while (poll_stop_signal(signals, archive::ReplicaClient::kTopologyPollInterval, reload_file) == 0)
-    update_feed();
+    update_announcers();
   try {
     archiver.drain_logs();
   } catch (const std::runtime_error& error) {

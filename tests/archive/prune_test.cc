@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "archive/archive_error.h"
 #include "archive/format/base_checks.h"
 #include "archive/maintenance/instant_age.h"
 #include "support/temporary_directory.h"
@@ -94,6 +95,30 @@ TEST_F(PruneTest, KeepsTheParentsBaseUntilTheChildHasOneBeforeThePeriod) {
   EXPECT_THAT(archive.list_logs(1), SizeIs(1));
   EXPECT_TRUE(exists(get_table_file(1)));
   EXPECT_FALSE(exists(get_table_file(2)));
+}
+
+TEST_F(PruneTest, ChangesNothingInAnArchiveThatHasReplacedTheOpenedOne) {
+  const auto replace_archive = [&](const ArchiveLocation& location, const std::string& cluster_id,
+                                   const Topology& topology) {
+    const Archive new_archive(location, cluster_id, topology);
+    copy_file(std::filesystem::path(location.url) / kClusterName, directory.get_path() / kClusterName,
+              std::filesystem::copy_options::overwrite_existing);
+  };
+  const auto expect_refusals = [&] {
+    EXPECT_THROW(prune_after(0h, 15h), ForeignArchiveError);
+    EXPECT_THROW(write_base(4), ForeignArchiveError);
+    EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+  };
+  const TemporaryDirectory others;
+  replace_archive({others.get_path() / "key", EncryptionKey{1}}, "cluster", {.shards = {{}}});
+  expect_refusals();
+  replace_archive({others.get_path() / "id"}, "other", {.shards = {{}}});
+  expect_refusals();
+  replace_archive({others.get_path() / "incarnation"}, "cluster", {.shards = {{}}, .version = 1, .incarnation = 7});
+  expect_refusals();
+  replace_archive({others.get_path() / "same"}, "cluster", {.shards = {{}}});
+  prune_after(0h, 15h);
+  EXPECT_THAT(archive.list_bases(0), SizeIs(2));
 }
 
 TEST_F(PruneTest, KeepsTheNewestInstantHoweverOldItIs) {

@@ -57,6 +57,16 @@ TEST_F(SpoolTest, WithLogItRefusesTheArchiveOfALaterClusterWithTheSameId) {
   open_spool({"/empty"}).record_found_archive(8);
 }
 
+TEST_F(SpoolTest, TakesNoLogBeforeItKnowsTheIncarnationAndThenRemembersIt) {
+  EXPECT_THAT([&] { open_spool({"/archive"}).record_incarnation(kUnknownIncarnation); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("incarnation")));
+  spool->record_incarnation(kLegacyIncarnation);
+  spool->push_log({.name = {0, 2, 9, 100}});
+  open_spool({"/archive"}).record_incarnation(kUnknownIncarnation);
+  EXPECT_THAT([&] { spool->record_found_archive(8); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("earlier cluster")));
+}
+
 TEST_F(SpoolTest, KeepsItsLogIfTheClusterFileHasOtherRoutes) {
   open_spool({"/archive"}).push_log({.name = {0, 2, 9, 100}});
   spool.reset();

@@ -9,6 +9,7 @@ import pytest
 from archive_support import (
     CLUSTER_OPTIONS,
     PROGRAM,
+    SITES,
     check_restored_rows,
     connect_client,
     count_spooled_shards,
@@ -141,6 +142,63 @@ def test_a_move_and_a_split_interrupt_no_consumer(cluster, url):
         assert len(set(request_ids)) == 30
         wait_until(lambda: is_restorable(url, token))
         assert archiver.read_log().count("serving the feed") == 1
+
+
+def test_spools_no_shard_at_a_forbidden_site(cluster, url):
+    def list_spooled_files():
+        return [*archiver.spool.glob("*/log/0001/*/*"), *archiver.spool.glob("*/position/0001")]
+
+    config = cluster.directory / "cluster.toml"
+    with run_archiver(cluster, url, "--no-feed", name="other-archiver"):
+        with run_archiver(cluster, url, "--node=tokyo-1") as archiver:
+            cluster.run_command("move-replica", "1", "tokyo-1", "frankfurt-1", "--timeout=120s")
+            assert list_spooled_files()
+            sites = 'name = "oregon"\npermitted_sites = ["virginia", "oregon", "frankfurt", "singapore"]\n'
+            config.write_text(config.read_text().replace('name = "oregon"\n', sites))
+            cluster.run_command("permit-sites", "--timeout=120s")
+            wait_until(lambda: not list_spooled_files())
+            token = take_snapshot(cluster, range(10))[0]
+            wait_until(lambda: is_restorable(url, token))
+            assert not list_spooled_files()
+            stop_archiver(archiver)
+    assert len(read_status(url)["restorable"]) == 1
+
+
+def test_refuses_the_spool_of_an_earlier_cluster_that_had_no_archive(url, tmp_path):
+    unreachable_url = "s3://bucket/archive"
+    environment = os.environ | {
+        "AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{find_free_ports(1)[0]}",
+        "AWS_ACCESS_KEY_ID": "key",
+        "AWS_SECRET_ACCESS_KEY": "secret",
+    }
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=1) as cluster:
+        with run_archiver(cluster, unreachable_url, "--no-feed", env=environment) as archiver:
+            wait_until(lambda: count_spooled_shards(archiver.spool, bytes(8)) == 1)
+        cluster.run_command("cluster", "down", "--force")
+        shutil.rmtree(cluster.directory / "data")
+        nodes = [f"--node={site}-1" for site in SITES]
+        run_tideline("init", "--config", cluster.directory / "cluster.toml", *nodes)
+        cluster.run_command("cluster", "up")
+        command = [PROGRAM, "archiver", "--dir", cluster.directory, "--to", url, "--spool", archiver.spool]
+        process = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert process.returncode == 1 and "belongs to an earlier cluster" in process.stderr
+        assert not list(url.glob("log/*/*/*"))
+
+
+def test_a_failed_reload_without_a_feed_shows_in_the_status(cluster, url):
+    config = cluster.directory / "cluster.toml"
+    text = config.read_text()
+    with run_archiver(cluster, url, "--no-feed") as archiver:
+        config.write_text(text + "[[clients]")
+        archiver.send_signal(signal.SIGHUP)
+        wait_until(lambda: "access reload failed" in archiver.read_log())
+        config.write_text(text)
+        command = [PROGRAM, "status", "--dir", cluster.directory]
+        problem = f":{archiver.spool} keeps its previous grants"
+        wait_until(lambda: problem in subprocess.run(command, capture_output=True, text=True).stdout)
+        assert "no archiver serves" in cluster.run_command("feed", "--timeout=1", expected_status=1)
+        archiver.send_signal(signal.SIGHUP)
+        cluster.run_command("status", "--wait=2m")
 
 
 def test_a_backup_that_starts_during_an_outage_follows_the_stored_topology(cluster, url, tmp_path):

@@ -176,6 +176,21 @@ def test_an_archiver_writes_nothing_to_a_deleted_archive(cluster, server, tmp_pa
     run_restore(tmp_path)
 
 
+def test_an_archiver_writes_nothing_to_a_new_archive_with_another_key(cluster, server, tmp_path):
+    key_file = tmp_path / "archive.key"
+    key_file.write_text("ab" * 32)
+    with run_archiver(cluster, URL, name="replaced") as archiver:
+        wait_until(lambda: read_status(URL)["restorable"])
+        cluster.run_command("backup", "--to", "s3://backups/new", "--key-file", key_file)
+        with server.lock:
+            server.objects = {key.replace("new/", "payments/"): value for key, value in server.objects.items() if key.startswith("new/")}
+        wait_until(lambda: "has been replaced" in archiver.read_log())
+        with connect_client(cluster) as client:
+            token = send_payments(client, range(1000, 1010))[-1].token
+        wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
+        assert not is_restorable(URL, token, "--key-file", key_file)
+
+
 def test_backup_and_restore_outlast_throttling(cluster, server, tmp_path):
     def throttle_first_table(attempt_count):
         attempts, keys = itertools.count(), []

@@ -91,9 +91,12 @@ void Archiver::add_shards() {
   std::set<ShardId> started_shards;
   for (const ShardArchiver* shard : list_shards()) started_shards.insert(shard->get_shard());
   for (ShardId shard = 0; shard < kMaxShardCount; ++shard) {
-    if (started_shards.contains(shard)) continue;
     const std::vector<NodeId> nodes = client_.list_replicas(shard, options_.is_own_node);
     const bool is_own = !nodes.empty() && options_.is_own_node(*client_.get_config(), nodes.front());
+    // An earlier process may have left one, and its open records have rows.
+    if (!is_own && is_forbidden_shard(options_, client_, shard) && spool_.read_position(shard))
+      spool_.remove_position(shard);
+    if (started_shards.contains(shard)) continue;
     if (!is_own && !spool_.find_oldest_log(shard)) continue;
     const std::lock_guard lock(mutex_);
     shards_.emplace_back(options_, client_, archive_, spool_, shard);

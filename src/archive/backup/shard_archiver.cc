@@ -22,6 +22,18 @@ constexpr Duration kPositionInterval = std::chrono::seconds(30);
 
 }  // namespace
 
+bool is_forbidden_shard(const ArchiverOptions& options, const ReplicaClient& client, ShardId shard) {
+  const std::shared_ptr<const ClusterConfig> config = client.get_config();
+  // The topology of the cluster file may be outdated.
+  if (!config->stored_topology || shard >= config->stored_topology->shards.size()) return false;
+  const Topology& topology = *config->stored_topology;
+  for (NodeId node = 0; node < topology.nodes.size(); ++node) {
+    if (options.is_own_node(*config, node) && topology.shards[shard].may_use_site(topology.nodes[node].site))
+      return false;
+  }
+  return true;
+}
+
 ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& client, Archive& archive,
                              Spool& spool, ShardId shard)
     : options_(options),
@@ -34,6 +46,7 @@ ShardArchiver::ShardArchiver(const ArchiverOptions& options, ReplicaClient& clie
           [this](EpochIndex index) { return find_saved_end(index); }, spool.get_objects(),
           options.log_interval,
           [this](const LogObject& log) {
+            spool_.record_incarnation(client_.get_incarnation());
             spool_.push_log(log);
             spooled_index_ = log.name.last_index;
             copied_clock_ = log.name.resolved_clock;
@@ -51,7 +64,8 @@ std::optional<int> ShardArchiver::find_own_rank() const {
 
 bool ShardArchiver::is_copying() const {
   return shard_ < client_.get_shard_count() &&
-         (read_monotonic_clock() < handover_time_.load() || find_own_rank());
+         (find_own_rank() ||
+          (read_monotonic_clock() < handover_time_.load() && !is_forbidden_shard(options_, client_, shard_)));
 }
 
 std::optional<LogCursor> ShardArchiver::find_saved_end(EpochIndex index) const {
@@ -123,7 +137,8 @@ Duration ShardArchiver::upload_log() {
   const std::optional<int> rank = find_own_rank();
   const Duration standby_delay = std::min<int>(rank.value_or(kReplicaCount), kReplicaCount) *
                                  kStandbyIntervalCount * options_.log_interval;
-  if (drain_clock_ == kNoDrainClock && read_monotonic_clock() < entry->creation_time + standby_delay)
+  if (drain_clock_ == kNoDrainClock && read_monotonic_clock() < entry->creation_time + standby_delay &&
+      (rank || !is_forbidden_shard(options_, client_, shard_)))
     return kIdleDelay;
   move_to_archive(*entry);
   if (!rank && handover_time_.load() == Time::max()) handover_time_ = read_monotonic_clock() + kHandoverTime;
@@ -148,8 +163,10 @@ void ShardArchiver::move_to_archive(const Spool::Entry& entry) {
         name.resolved_clock, read_monotonic_clock() - std::min(entry.creation_time, catch_up_time_.load()));
   }
   if (!has_epochs(name.first_index, name.last_index)) {
-    if (!extends_log && name.last_index <= archive_.read_pruned_indexes()[shard_])
+    if (!extends_log && name.last_index <= archive_.read_pruned_indexes()[shard_]) {
+      archive_.check_identity();
       return spool_.remove_oldest_log(shard_);
+    }
     std::optional<std::string> payload = spool_.get_objects().find_payload(name.format_name());
     if (!payload) {
       // The next upload finds the gap.
@@ -157,6 +174,9 @@ void ShardArchiver::move_to_archive(const Spool::Entry& entry) {
       return spool_.remove_oldest_log(shard_);
     }
     archive_.write_payload(name.format_name(), *std::move(payload));
+  } else {
+    // The listed objects may be those of an archive that has replaced this one.
+    archive_.check_identity();
   }
   base_scheduler_.record_upload(name, extends_log,
                                 /*follows_gap=*/!has_epochs(name.first_index - 1, name.first_index - 1));

@@ -9,9 +9,13 @@
 
 namespace tideline::archive {
 
+// True if the permitted sites of `shard` include no site of the archiver's nodes.
+bool is_forbidden_shard(const ArchiverOptions& options, const ReplicaClient& client, ShardId shard);
+
 // Each of the three tasks returns the delay before its next call. They may run at the same time, and beside
 // the other methods. If the shard has moved off the archiver's nodes, it copies the log until some time after
 // its next upload, because the archivers of the new nodes can only take over while the archive is reachable.
+// At a forbidden site it stops at once, and uploads without a standby delay.
 class ShardArchiver {
  public:
   ShardArchiver(const ArchiverOptions& options, ReplicaClient& client, Archive& archive, Spool& spool,

@@ -14,7 +14,7 @@ namespace {
 constexpr char kSubdirectoryName[] = "tideline-spool";
 // Its payload is the URL of the archive, or empty until that has been found.
 constexpr char kDestinationName[] = "destination";
-// Its payload is the incarnation of that archive. It is absent for kLegacyIncarnation.
+// Its payload is the cluster's incarnation. Release 0.3.0 wrote none.
 constexpr char kIncarnationName[] = "incarnation";
 // Followed by a shard. The payload is an epoch's index, and the checkpoint metadata after it.
 constexpr char kPositionPrefix[] = "position/";
@@ -78,25 +78,35 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
     open_objects();
     objects_->write_payload(kDestinationName, "");
   }
+  if (const std::optional<std::string> payload = objects_->find_payload(kIncarnationName);
+      (!payload || !decode(*payload, incarnation_)) &&
+      !objects_->find_payload(kDestinationName).value_or("").empty())
+    incarnation_ = kLegacyIncarnation;
   for (const ObjectInfo& object : logs) {
     const std::optional<LogName> name = LogName::parse_name(object.name);
     if (name && name->shard < kMaxShardCount) add_entry(*name);
   }
 }
 
-void Spool::record_found_archive(ClusterIncarnation incarnation) {
+void Spool::record_incarnation(ClusterIncarnation incarnation) {
   const std::lock_guard lock(destination_mutex_);
-  if (is_incarnation_checked_) return;
-  const std::optional<std::string> stored = objects_->find_payload(kIncarnationName);
-  const bool has_served = stored || !objects_->find_payload(kDestinationName).value_or("").empty();
-  if (has_served && stored.value_or(encode(kLegacyIncarnation)) != encode(incarnation))
+  if (incarnation_ == kUnknownIncarnation) {
+    if (incarnation == kUnknownIncarnation)
+      throw_error<UnavailableError>("no node has told the archiver the cluster's incarnation yet");
+    objects_->write_payload(kIncarnationName, encode(incarnation));
+    incarnation_ = incarnation;
+  }
+  if (incarnation != kUnknownIncarnation && incarnation != incarnation_)
     throw_error<ForeignArchiveError>(
         "the spool directory {} belongs to an earlier cluster with the same id; empty it",
         directory_.string());
-  if (!stored && is_random_incarnation(incarnation))
-    objects_->write_payload(kIncarnationName, encode(incarnation));
+}
+
+void Spool::record_found_archive(ClusterIncarnation incarnation) {
+  record_incarnation(incarnation);
+  const std::lock_guard lock(destination_mutex_);
   if (!has_found_archive_) objects_->write_payload(kDestinationName, archive_url_);
-  has_found_archive_ = is_incarnation_checked_ = true;
+  has_found_archive_ = true;
 }
 
 void Spool::write_position(ShardId shard, const LogCursor& cursor) {

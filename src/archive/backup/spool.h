@@ -27,8 +27,11 @@ class Spool {
   // True if an archiver with this spool has found the archive. If that is absent now, its volume may be
   // unmounted, and a new one in its place must not get the log.
   bool has_found_archive() const { return has_found_archive_; }
-  // It must precede every upload. Throws ForeignArchiveError if the spool has served a cluster of another
-  // incarnation than the archive's.
+  // Binds the spool to the cluster of `incarnation`, and must precede every push_log. Throws
+  // ForeignArchiveError if it belongs to another one, and UnavailableError if neither it nor the caller knows
+  // the incarnation.
+  void record_incarnation(ClusterIncarnation incarnation);
+  // It must precede every upload, and includes record_incarnation for that of the archive.
   void record_found_archive(ClusterIncarnation incarnation);
 
   // Its splits stay, and are uploaded before each log object.
@@ -54,7 +57,8 @@ class Spool {
   std::optional<Archive> objects_;
   std::atomic<bool> has_found_archive_ = false;
   std::mutex destination_mutex_;
-  bool is_incarnation_checked_ = false;
+  // Guarded by destination_mutex_.
+  ClusterIncarnation incarnation_ = kUnknownIncarnation;
   mutable std::mutex mutex_;
   // Indexed by ShardId, also for the children of future splits. Oldest first.
   std::vector<std::deque<Entry>> queues_;

@@ -75,6 +75,31 @@ void Archive::open_archive() const {
   if (shard_map) is_verified_ = true;
 }
 
+void Archive::check_identity() const {
+  ObjectStore& store = get_store();
+  std::optional<std::string> bytes;
+  try {
+    bytes = store.read_object(kClusterName);
+  } catch (const DamagedObjectError&) {
+    // It is offline, so it has not been written recently.
+    return;
+  }
+  if (!bytes)
+    throw_error<StoreOutageError>("{} no longer has {:?}; the archive may have been deleted", location_.url,
+                                  kClusterName);
+  std::string cause = "it belongs to another cluster";
+  try {
+    const ClusterObject cluster = decode_cluster(*std::move(bytes));
+    if (cluster.cluster_id == cluster_id_ && cluster.shard_map.has_same_shards(shard_map_) &&
+        cluster.shard_map.incarnation == shard_map_.incarnation)
+      return;
+  } catch (const DamagedObjectError& error) {
+    cause = error.what();
+  }
+  throw_error<ForeignArchiveError>("{} has been replaced or damaged since it was opened: {}", location_.url,
+                                   cause);
+}
+
 Archive::ClusterObject Archive::read_or_create_cluster() const {
   std::optional<ClusterObject> cluster = read_cluster();
   if (!cluster && if_missing_ == IfMissing::kCreate) {
@@ -115,7 +140,11 @@ std::optional<Archive::ClusterObject> Archive::read_cluster() const {
   if (!bytes && has_bases)
     throw_error<DamagedObjectError>("the archive is incomplete: its object {:?} is missing", kClusterName);
   if (!bytes) return std::nullopt;
-  const OpenedObject object = open_object(kClusterName, std::move(*bytes), location_.key);
+  return decode_cluster(*std::move(bytes));
+}
+
+Archive::ClusterObject Archive::decode_cluster(std::string bytes) const {
+  const OpenedObject object = open_object(kClusterName, std::move(bytes), location_.key);
   ClusterObject cluster{object.cluster_id};
   check_payload(decode(object.payload, cluster.shard_map) && cluster.shard_map.shard_count > 0, kClusterName);
   return cluster;
@@ -141,7 +170,8 @@ std::optional<std::string> Archive::find_payload(const std::string& name) const 
 
 void Archive::write_payload(const std::string& name, std::string payload) {
   const std::string bytes = seal_object(name, {cluster_id_, std::move(payload)}, location_.key);
-  get_store().write_object(name, bytes);
+  check_identity();
+  store_->write_object(name, bytes);
   written_bytes_ += bytes.size();
 }
 

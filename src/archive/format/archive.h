@@ -40,6 +40,9 @@ class Archive {
   // Does no I/O once it has succeeded. Throws ForeignArchiveError for the archive of another cluster, and
   // UnavailableError if it cannot create the archive for lack of the shard map.
   void open_archive() const;
+  // Throws if the archive has been deleted since it was opened, or replaced by one of another key or cluster.
+  // Every write calls it first.
+  void check_identity() const;
   bool is_open() const { return is_open_; }
 
   const ArchiveLocation& get_location() const { return location_; }
@@ -96,6 +99,7 @@ class Archive {
     ShardMap shard_map;
   };
 
+  ClusterObject decode_cluster(std::string bytes) const;
   // Returns none if there is no archive at the location.
   std::optional<ClusterObject> read_cluster() const;
   ClusterObject read_or_create_cluster() const;

@@ -98,6 +98,16 @@ struct ReplicaClient::Connection {
     }
   }
 
+  absl::Status send_announcement(v1::AnnounceFeedRequest request) const {
+    request.set_cluster_id(cluster_id);
+    request.set_has_failed_access_reload(has_failed_access_reload());
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+    v1::AnnounceFeedResponse response;
+    const grpc::Status status = stub->AnnounceFeed(&context, request, &response);
+    return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+  }
+
   std::string cluster_id;
   std::string node_name;
   std::string address;
@@ -301,15 +311,15 @@ absl::StatusOr<std::string> ReplicaClient::read_table(NodeId node, ShardId shard
 
 absl::Status ReplicaClient::announce_feed(NodeId node, const std::string& address, bool is_local) {
   v1::AnnounceFeedRequest request;
-  request.set_cluster_id(get_cluster_id());
   request.set_address(address);
   request.set_is_local(is_local);
-  request.set_has_failed_access_reload(has_failed_access_reload());
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-  v1::AnnounceFeedResponse response;
-  const grpc::Status status = get_connection(node)->stub->AnnounceFeed(&context, request, &response);
-  return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+  return get_connection(node)->send_announcement(std::move(request));
+}
+
+absl::Status ReplicaClient::announce_failed_reload(NodeId node, const std::string& location) {
+  v1::AnnounceFeedRequest request;
+  request.set_location(location);
+  return get_connection(node)->send_announcement(std::move(request));
 }
 
 absl::Status ReplicaClient::report_archived_epochs(NodeId node, uint64_t archive_id,

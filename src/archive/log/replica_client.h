@@ -85,6 +85,7 @@ class ReplicaClient {
                                               const std::optional<PurgeScope>& previous_purge = std::nullopt);
   absl::StatusOr<std::string> read_table(NodeId node, ShardId shard, uint64_t table_id, uint64_t offset);
   absl::Status announce_feed(NodeId node, const std::string& address, bool is_local);
+  absl::Status announce_failed_reload(NodeId node, const std::string& location);
   absl::Status report_archived_epochs(NodeId node, uint64_t archive_id,
                                       const std::map<ShardId, EpochIndex>& last_indexes);
   // Returns a clock that covers every transaction that was confirmed before the call.

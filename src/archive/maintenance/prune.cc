@@ -82,6 +82,7 @@ class Pruner {
   bool is_past_grace_period(Duration time) const { return options_.now - time >= kTableGracePeriod; }
 
   void remove_objects(const std::vector<std::string>& names) {
+    if (!names.empty()) archive_.check_identity();
     Progress progress("deleting", names.size(), "objects");
     run_in_parallel(names.size(), kRequestThreadCount, [&](size_t index) {
       if (options_.stop_token.stop_requested()) throw_error("the prune was stopped");

@@ -4,7 +4,7 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
-#include <mutex>
+#include <atomic>
 #include <pugixml.hpp>
 
 #include "archive/archive_error.h"
@@ -34,7 +34,6 @@ class S3Store final : public ObjectStore {
       : client_(bucket, options), key_prefix_(std::move(key_prefix)) {}
 
   void write_object(const std::string& name, std::string_view bytes) override {
-    check_required_object();
     take_body(client_.send_request({"PUT", escape_key(name), bytes}));
   }
 
@@ -77,29 +76,14 @@ class S3Store final : public ObjectStore {
   }
 
   void require_object(const std::string& name) override {
-    // This list fails on a server that ignores start-after, long before a shard has more than one page.
+    // Requests to an absent bucket fail by themselves. This list fails on a server that ignores start-after,
+    // long before a shard has more than one page.
     list_keys(name, /*start_after=*/name, /*max_count=*/1);
-    const std::lock_guard lock(mutex_);
-    required_name_ = name;
   }
 
   bool has_storage_classes() const override { return true; }
 
  private:
-  // Requests to an absent bucket fail by themselves, but a write to a prefix that was emptied succeeds.
-  void check_required_object() {
-    std::unique_lock lock(mutex_);
-    const std::string name = required_name_;
-    lock.unlock();
-    if (name.empty()) return;
-    S3Client::Response response =
-        client_.send_request({.method = "GET", .target = escape_key(name), .is_probe = true});
-    if (response.error_code == "NoSuchKey")
-      throw_error<StoreOutageError>("the bucket no longer has {:?}; the archive may have been deleted",
-                                    key_prefix_ + name);
-    if (!is_offline_error(response)) take_body(std::move(response));
-  }
-
   void remove_key(const std::string& name) {
     if (!has_versioning_) {
       S3Client::Response response = client_.send_request({"DELETE", escape_key(name)});
@@ -187,9 +171,6 @@ class S3Store final : public ObjectStore {
   S3Client client_;
   // Empty, or ends in a slash.
   const std::string key_prefix_;
-  std::mutex mutex_;
-  // Guarded by mutex_. Empty before require_object.
-  std::string required_name_;
   std::atomic<bool> has_probed_versioning_ = false;
   std::atomic<bool> has_versioning_ = false;
 };

@@ -8,12 +8,6 @@
 #include "server/runtime/peer_exchange.h"
 
 namespace tideline {
-namespace {
-
-// A DNS name and a port.
-constexpr size_t kMaxAddressBytes = 260;
-
-}  // namespace
 
 grpc::Status check_feed_cluster(const v1::FeedRequest& request, const std::string& cluster_id) {
   if (request.cluster_id().empty() || request.cluster_id() == cluster_id) return grpc::Status::OK;
@@ -29,14 +23,16 @@ FeedDirectory::FeedDirectory(std::string cluster_id, Authorizer& authorizer, Fee
       peer_exchange_(peer_exchange) {}
 
 grpc::Status FeedDirectory::add_server(const v1::AnnounceFeedRequest& request) {
-  if (request.cluster_id() != cluster_id_ || request.address().size() > kMaxAddressBytes ||
-      !parse_address(request.address())) {
+  const bool serves_feed = request.location().empty();
+  const std::string& address = serves_feed ? request.address() : request.location();
+  if (request.cluster_id() != cluster_id_ || address.size() > FeedServers::kMaxAddressBytes ||
+      (serves_feed && !parse_address(address))) {
     return {grpc::StatusCode::INVALID_ARGUMENT,
             fmt::format("expected the cluster_id {}, and an address as HOST:PORT of at most {} bytes",
-                        cluster_id_, kMaxAddressBytes)};
+                        cluster_id_, FeedServers::kMaxAddressBytes)};
   }
-  servers_.add_announcement(request.address(),
-                            {read_monotonic_clock(), request.is_local(), request.has_failed_access_reload()});
+  servers_.add_announcement(
+      address, {read_monotonic_clock(), request.is_local(), request.has_failed_access_reload(), serves_feed});
   return grpc::Status::OK;
 }
 

@@ -25,7 +25,8 @@ std::vector<std::string> FeedServers::list_addresses(Time now) const {
   std::vector<std::string> addresses;
   for (const bool is_local : {true, false}) {
     for (const auto& [address, announcement] : announcements_) {
-      if (announcement.is_local == is_local && !has_expired(announcement, now)) addresses.push_back(address);
+      if (announcement.serves_feed && announcement.is_local == is_local && !has_expired(announcement, now))
+        addresses.push_back(address);
     }
   }
   return addresses;

@@ -1,4 +1,5 @@
-// The archivers that have recently told this node that they serve the change feed.
+// The archivers that have recently told this node that they serve the change feed, or that their reload has
+// failed.
 #pragma once
 
 #include <map>
@@ -14,12 +15,16 @@ namespace tideline {
 class FeedServers {
  public:
   static constexpr Duration kAnnouncementInterval = std::chrono::seconds(1);
+  // A DNS name and a port.
+  static constexpr size_t kMaxAddressBytes = 260;
 
   struct Announcement {
     Time time;
     // The archiver is at this node's site.
     bool is_local = false;
     bool has_failed_access_reload = false;
+    // If false, the address only describes where the archiver runs.
+    bool serves_feed = true;
   };
 
   void add_announcement(const std::string& address, const Announcement& announcement);
