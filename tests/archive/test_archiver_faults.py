@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from archive_support import (
@@ -199,6 +200,22 @@ def test_a_failed_reload_without_a_feed_shows_in_the_status(cluster, url):
         assert "no archiver serves" in cluster.run_command("feed", "--timeout=1", expected_status=1)
         archiver.send_signal(signal.SIGHUP)
         cluster.run_command("status", "--wait=2m")
+
+
+def test_timeouts_and_reconnects_survive_a_step_back_of_the_clock(cluster, url, tmp_path):
+    shim_path = tmp_path / "clock_step_shim.so"
+    source_path = Path(__file__).with_name("clock_step_shim.c")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim_path, source_path], check=True)
+    with run_archiver(cluster, url, env=os.environ | {"LD_PRELOAD": str(shim_path)}) as archiver:
+        wait_until(lambda: read_status(url)["restorable"])
+        cluster.run_command("cluster", "fault", "kill", "all")
+        wait_until(lambda: "no replica serves the log" in archiver.read_log())
+        cluster.run_command("cluster", "up")
+        token = take_snapshot(cluster, range(10))[0]
+        wait_until(lambda: is_restorable(url, token))
+        cluster.run_command("cluster", "fault", "pause", "oregon-1")
+        later_token = cluster.run_command("put", "virginia/a", "name", "x", "--print-token", "--timeout=120")
+        wait_until(lambda: is_restorable(url, bytes.fromhex(later_token)))
 
 
 def test_a_backup_that_starts_during_an_outage_follows_the_stored_topology(cluster, url, tmp_path):
