@@ -114,7 +114,8 @@ TEST_F(PruneTest, ChangesNothingInAnArchiveThatHasReplacedTheOpenedOne) {
   expect_refusals();
   replace_archive({others.get_path() / "id"}, "other", {.shards = {{}}});
   expect_refusals();
-  replace_archive({others.get_path() / "incarnation"}, "cluster", {.shards = {{}}, .version = 1, .incarnation = 7});
+  replace_archive({others.get_path() / "incarnation"}, "cluster",
+                  {.shards = {{}}, .version = 1, .incarnation = 7});
   expect_refusals();
   replace_archive({others.get_path() / "same"}, "cluster", {.shards = {{}}});
   prune_after(0h, 15h);

@@ -183,7 +183,8 @@ def test_an_archiver_writes_nothing_to_a_new_archive_with_another_key(cluster, s
         wait_until(lambda: read_status(URL)["restorable"])
         cluster.run_command("backup", "--to", "s3://backups/new", "--key-file", key_file)
         with server.lock:
-            server.objects = {key.replace("new/", "payments/"): value for key, value in server.objects.items() if key.startswith("new/")}
+            new_keys = [key for key in server.objects if key.startswith("new/")]
+            server.objects = {key.replace("new/", "payments/"): server.objects[key] for key in new_keys}
         wait_until(lambda: "has been replaced" in archiver.read_log())
         with connect_client(cluster) as client:
             token = send_payments(client, range(1000, 1010))[-1].token
