@@ -12,4 +12,7 @@ Tables of earlier versions have no id. The manifest's CRC-64 of the whole file i
 
 **Test.** `FileIdentityTest.ATableWithTheContentOfAnotherIsDamagedAtTheStart`, `.ABlockOfAnotherTableIsCorrupt`, `.ASmallTableOfAnEarlierVersionWithTheContentOfAnotherIsCorrupt`. Two tables with equal rows no longer have equal checksums, so `TableIdentityTest.ACompactionKeepsAFileThatAManifestOfVersionTwoNamesTwice` compares their keys in its precondition.
 
+`DiskFaultTest.TableWithTheContentOfAnOlderOneIsNeverServed` repeats the tester's script on real processes. That script needs two tables of one size, but a new cluster's first table on shard 0
+now also has the stored topology with its incarnation (387 instead of 151 bytes). The test flushes once before, and so does a copy of the script, which then passes.
+
 **Cost.** 8 bytes per table, a CRC of 16 bytes per block, and one small read per table at a start.

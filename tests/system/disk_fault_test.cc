@@ -1,5 +1,6 @@
 // Wiped, missing, damaged, stale, torn and full disks, and replicas that need a snapshot.
 #include <fstream>
+#include <set>
 
 #include "cluster/process.h"
 #include "system/system_fixture.h"
@@ -32,6 +33,26 @@ class DiskFaultTest : public SystemTest {
     cluster_->kill_node(kVirginia);
     EXPECT_EQ(read_balance(kOregon, "virginia/alice"), 100);
     heal_cluster();
+  }
+
+  // Puts `balance`, and returns the new table in which virginia stores it.
+  std::filesystem::path flush_balance(int64_t balance) {
+    std::filesystem::path table;
+    const auto directory = cluster_->get_config().nodes[kVirginia].data_directory / "data/shard-0";
+    const std::set<std::filesystem::path> old_files(std::filesystem::directory_iterator(directory), {});
+    EXPECT_THAT(execute_at(kVirginia, client::Transaction().put_integer("virginia/alice", "balance", balance)),
+                is_committed());
+    wait_until("a new table has the balance", [&] {
+      admin_->flush_write_buffers(kTimeout);
+      for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+        if (entry.path().extension() != ".sst" || old_files.contains(entry.path())) continue;
+        std::ifstream file(entry.path());
+        if (std::string(std::istreambuf_iterator<char>(file), {}).find("balance") != std::string::npos)
+          table = entry.path();
+      }
+      return !table.empty();
+    });
+    return table;
   }
 
   // Stops frankfurt until virginia has truncated the log that it needs, and restarts it behind slow links.
@@ -226,6 +247,27 @@ TEST_F(DiskFaultTest, DamagedTableIsRebuiltWithoutARestart) {
     EXPECT_EQ(cluster_->find_node_pid(node), pid);
     EXPECT_EQ(read_balance(node, "virginia/alice"), 100);
   }
+}
+
+TEST_F(DiskFaultTest, TableWithTheContentOfAnOlderOneIsNeverServed) {
+  start_cluster();
+  // The two tables must have one size, so the first flush takes the load's rows and the stored topology.
+  EXPECT_GT(load_->finish_and_check(kTimeout).committed_count, 0U);
+  load_.reset();
+  admin_->flush_write_buffers(kTimeout);
+  const std::filesystem::path older_table = flush_balance(100);
+  const std::filesystem::path newer_table = flush_balance(120);
+  cluster_->kill_node(kVirginia);
+  ASSERT_EQ(std::filesystem::file_size(older_table), std::filesystem::file_size(newer_table));
+  std::ofstream(newer_table) << std::ifstream(older_table).rdbuf();
+
+  // Virginia then leads the shard again.
+  heal_cluster();
+  EXPECT_EQ(read_balance(kVirginia, "virginia/alice"), 120);
+  ASSERT_THAT(execute_at(kVirginia, make_deposit("virginia/alice", 1)), is_committed());
+  cluster_->kill_node(kVirginia);
+  EXPECT_EQ(read_balance(kOregon, "virginia/alice"), 121);
+  heal_cluster();
 }
 
 TEST_F(DiskFaultTest, FollowerWithLittleSpaceGetsOnlyNewDataRefused) {
