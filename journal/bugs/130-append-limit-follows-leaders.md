@@ -11,6 +11,8 @@ One beyond it at first committed while no node led enough of its shards to see t
 With [fewer copies](58-memory-budget-exceeded.md), the limit is a ninth instead of an eighteenth of the memory for work in flight. At 1 GiB, appends of 48 MiB at each of five sites committed, and
 took the nodes from 157-225 to 358-381 MiB. At the default of 8 GiB the limit is 222 MiB, so no transaction reaches it with 64 shards on five nodes. That size was not run.
 
+The origin [lowers that limit](../decisions/limits-of-small-budgets.md#appends) if the homes of one node would together exceed its memory.
+
 **Why a total remains.** A prepared record has the whole new values, and stays in the memory of three replicas until the decision. With 64 shards a node has 39 replicas, so one copy
 of 16 MiB on each is 624 MiB, whatever the budget. `2334fa5` did not commit such a transaction at a small budget either: it refused it for ever (bug 55). The changelog has the upgrade step.
 

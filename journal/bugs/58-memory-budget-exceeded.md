@@ -1,4 +1,4 @@
-# A node exceeds a budget of 256 MiB
+# A node exceeds a budget of 256 MiB (partly fixed)
 
 ## Who found it, and how it showed
 
@@ -67,7 +67,7 @@ their packets from peers, as over a link that was down, and keeps a copy of its 
 `PacketBacklogTest` tests it. Another run had three workers, and five stalls of 9 s, each of which lost packets. The counters matched its 4,603 transactions, and all replicas were equal.
 The cost: a send whose report was lost waits for its timeout, and each batch takes a reading of the clock per worker. The effect on speed was not measured.
 
-## What was open before the refusals below
+## What copies alone did not fix
 
 - Appends of 32 MiB at each of five sites reached 294 MiB of 256. Each node then stores 96 MiB, as a prepared record and again as a frame, an epoch, a log write or a write set. A lower limit would
   reject transactions that `2334fa5` committed. Logging an append as its suffix would remove the cause, but followers would have to read their stores.
@@ -123,11 +123,14 @@ The node had 241 and 242 MiB after 110 s, before stamps expired too. With only t
 | Case | Measured | Fix | Test |
 |---|---|---|---|
 | Budgets under 256 MiB | Small payments alone took nodes with 64 and 128 MiB to 110 and 108 MiB at 5,000/s, and to 149 and 141 at 60,000/s. So no limit on requests could keep them. | Such a node refuses to start, with the cause. Its cluster file still parses, for the other nodes and the commands. | `MemoryBudgetLimitTest.RefusesABudgetThatANodeCannotKeep` |
-| Appends at five sites | With 8 MiB of puts: 293 MiB for 32 MiB at each site, up to 253 for 19 (14 runs), and up to 249 for 16 (12 runs) | The limit for each home had a floor of 32 MiB, and assumed three homes on a node. It now follows the smallest budget and the homes in the topology, and is 16 MiB at 256. | `MemoryBudgetTest.AppendsAtAllSitesCommitUpToTheLimitOfTheBudget`, `MemoryPlanTest.AppendsOfAllHomesFitTheSmallestBudget` |
-| The largest reads and writes together | With writes of 8 MiB: 273, 243 and 255 MiB, in runs of up to 120 s at a load average over 200. With 4 MiB: 222, 198, 206 and 197. | If any node of the cluster file has under 512 MiB, a transaction over 4 MiB is `INVALID`, with that cause. | `MemoryBudgetTest.TransactionWhoseCopiesDoNotFitIsRefusedWithTheCause` |
+| Appends at five sites | With 8 MiB of puts: 293 MiB for 32 MiB at each site, up to 253 for 19 (14 runs), and up to 249 for 16 (12 runs) | A node with 256 MiB stores at most 48 MiB of one transaction's appends, which the origin divides among the homes. | `MemoryBudgetTest.AppendsAtAllSitesCommitUpToTheLimitOfTheBudget`, `.LargestAppendsOnTwoShardsOfOneHomeCommit`, `HomesOfOneNode.*`, `AppendLimitTest` |
 
-All have an upgrade step. The limit falls below 16 MiB if a node with a small budget stores shards of over three homes. The libraries then take such a rejection in `transact` for a conflict, and by reading retry until the timeout.
-One reservation for each request was not built: the peak is on the nodes that store the appends, and only the pieces know their sizes.
+Both have an upgrade step. [The decision](../decisions/limits-of-small-budgets.md) has the two wider refusals that were tried and undone.
 
-The tests at 256 MiB now write the largest transaction that this budget admits, and `FullLimitMemoryTest` writes 8 MiB at 512. These limits come from measurements, and prove no bound.
-A node knows the other budgets only from its own cluster file, as of its start.
+## What is open
+
+The largest reads and writes together, sustained for two minutes, peaked at 273, 243, 255 and 275 MiB of 256, at load averages over 200.
+With eight workers, and appends of 16 MiB in each write, four of four runs exceeded it, with up to 297 MiB, whereas 512 MiB held at 461. `tests/reproductions/largest_transactions_memory.py` runs that load.
+With 16 MiB of appends at each of five sites and 8 MiB of puts, one of 20 runs reached 297 MiB at a load average of 330, and the others at most 255. Its test has 4 MiB of puts.
+Before `finalize-upgrade`, the pieces do not get the origin's limit on appends, so 32 MiB at each of several sites still exceeds that budget, as in 0.3.0.
+These limits come from measurements, and prove no bound. A node knows the other budgets only from its own cluster file, as of its start.

@@ -43,6 +43,8 @@ struct NodeMemoryLimits {
   // The values that the appends of one transaction produce on the shards of one home node. Beyond this, it
   // may be rejected.
   size_t appended_bytes = MemoryPool::kUnlimitedBytes;
+  // The same on all shards that any one node of the cluster stores. The origin divides it among the homes.
+  size_t stored_appended_bytes = MemoryPool::kUnlimitedBytes;
 };
 
 struct NodeMemory {

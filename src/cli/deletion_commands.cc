@@ -16,7 +16,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 // The check of a page has its values, and each delete its key again.
-constexpr size_t kMaxPageBytes = kMaxSmallBudgetTransactionBytes / 2;
+constexpr size_t kMaxPageBytes = kMaxTransactionBytes / 2;
 // Rows that are written behind a pass need another.
 constexpr int kMaxErasurePassCount = 10;
 

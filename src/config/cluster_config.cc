@@ -186,6 +186,12 @@ uint64_t choose_memory_budget(uint64_t usable_memory_bytes) {
 }
 
 void check_memory_budget(const NodeConfig& node, const CgroupLimits& limits) {
+  if (limits.memory_bytes.value_or(UINT64_MAX) < kMinMemoryBudgetBytes) {
+    throw ConfigError(fmt::format(
+        "the memory limit of the cgroup of node {} is {}, but a node needs a "
+        "memory_budget of at least {}; raise the limit",
+        node.name, format_byte_count(*limits.memory_bytes), format_byte_count(kMinMemoryBudgetBytes)));
+  }
   if (node.resources.memory_budget_bytes < kMinMemoryBudgetBytes) {
     throw ConfigError(fmt::format("memory_budget of node {} is {}, but a node needs at least {}; raise it",
                                   node.name, format_byte_count(node.resources.memory_budget_bytes),

@@ -25,7 +25,7 @@ constexpr int kConfigFormatVersion = 1;
 constexpr int kMaxThreadCount = 256;
 constexpr int kMinDatagramBytes = 1200;
 constexpr int kMaxDatagramBytes = 65'000;
-// Small payments alone take a node to 150 MiB, and the largest requests to 230.
+// Small payments alone take a node to 150 MiB, and the largest requests to 240.
 constexpr uint64_t kMinMemoryBudgetBytes = uint64_t{256} << 20;
 // Cluster files of earlier releases may have a budget down to this. Only that node refuses to start.
 constexpr uint64_t kMinParsedMemoryBudgetBytes = uint64_t{64} << 20;

@@ -23,9 +23,6 @@ constexpr size_t kMaxRequestIdBytes = 255;
 constexpr std::string_view kGuardItemPrefix = "\xFFtideline/request/";
 constexpr size_t kMaxOperationCount = 20'000;
 constexpr size_t kMaxTransactionBytes = size_t{8} << 20;
-// A node with a memory budget under kMinFullLimitBudgetBytes cannot hold the copies of larger transactions.
-constexpr size_t kMaxSmallBudgetTransactionBytes = size_t{4} << 20;
-constexpr uint64_t kMinFullLimitBudgetBytes = uint64_t{512} << 20;
 // In all expressions of one operation.
 constexpr size_t kMaxExpressionNodeCount = 64;
 // Scans and range checks.

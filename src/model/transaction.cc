@@ -102,7 +102,7 @@ ShardId find_first_shard(const Topology& topology, const Transaction& transactio
   return static_cast<ShardId>(transaction.read_options.page.shard % topology.shards.size());
 }
 
-absl::Status validate_transaction(const Transaction& transaction, size_t max_bytes) {
+absl::Status validate_transaction(const Transaction& transaction) {
   const std::vector<Operation>& operations = transaction.operations;
   if (const std::string error = find_read_options_error(transaction); !error.empty())
     return absl::InvalidArgumentError(error);
@@ -154,11 +154,10 @@ absl::Status validate_transaction(const Transaction& transaction, size_t max_byt
                    operation.end_item.size() + operation.expected_entries.size() +
                    operation.expressions.size();
   }
-  if (total_bytes <= max_bytes) return absl::OkStatus();
-  std::string error = describe_excess("transaction", total_bytes, max_bytes);
-  if (max_bytes < kMaxTransactionBytes)
-    error += fmt::format(", because a node's memory_budget is under {}MiB", kMinFullLimitBudgetBytes >> 20);
-  return absl::InvalidArgumentError(error);
+  if (total_bytes > kMaxTransactionBytes) {
+    return absl::InvalidArgumentError(describe_excess("transaction", total_bytes, kMaxTransactionBytes));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace tideline

@@ -157,7 +157,6 @@ struct Transaction {
 ShardId find_first_shard(const Topology& topology, const Transaction& transaction);
 
 // Returns InvalidArgument, with the field, the value and the limit, if `transaction` is malformed.
-// `max_bytes` is kMaxTransactionBytes or kMaxSmallBudgetTransactionBytes.
-absl::Status validate_transaction(const Transaction& transaction, size_t max_bytes = kMaxTransactionBytes);
+absl::Status validate_transaction(const Transaction& transaction);
 
 }  // namespace tideline

@@ -747,7 +747,7 @@ void Worker::set_replica_shares(const ProtocolOptions& options) {
 }
 
 void Worker::set_append_limit(size_t byte_count) {
-  state_->services.options.memory_limits.appended_bytes = byte_count;
+  state_->services.options.memory_limits.stored_appended_bytes = byte_count;
 }
 
 void Worker::set_links(std::span<const LinkState> links, const ClusterClock& clock) {

@@ -62,7 +62,7 @@ class Worker {
   void set_topology(const Topology& topology);
   // Adopts the limits of `options` that depend on the node's replica count. A leader keeps its own.
   void set_replica_shares(const ProtocolOptions& options);
-  // Replaces NodeMemoryLimits::appended_bytes, which depends on the topology.
+  // Replaces NodeMemoryLimits::stored_appended_bytes, which depends on the topology.
   void set_append_limit(size_t byte_count);
   // `links` is indexed by NodeId.
   void set_links(std::span<const LinkState> links, const ClusterClock& clock);

@@ -92,6 +92,16 @@ TEST(MemoryBudgetLimitTest, RefusesABudgetThatANodeCannotKeep) {
                   HasSubstr("memory_budget of node a-1 is 128MiB, but a node needs at least 256MiB")));
 }
 
+// Neither raising nor lowering the budget would help.
+TEST(MemoryBudgetLimitTest, RefusesACgroupLimitBelowTheSmallestBudget) {
+  for (const uint64_t budget_mebibytes : {128, 256}) {
+    const NodeConfig node{.name = "a-1", .resources = {.memory_budget_bytes = budget_mebibytes * kMebibyte}};
+    EXPECT_THAT([&] { check_memory_budget(node, {.memory_bytes = 200 * kMebibyte}); },
+                ThrowsMessage<ConfigError>(HasSubstr(
+                    "is 200MiB, but a node needs a memory_budget of at least 256MiB; raise the limit")));
+  }
+}
+
 TEST(MemoryBudgetLimitTest, RefusesABudgetOverTheCgroupLimit) {
   const NodeConfig node{.name = "a-1", .resources = {.memory_budget_bytes = 2048 * kMebibyte}};
   EXPECT_NO_THROW(check_memory_budget(node, {}));

@@ -6,7 +6,6 @@ faults, but not their timing.
 
 import argparse
 import random
-import re
 import shlex
 import shutil
 import signal
@@ -27,7 +26,7 @@ from expressions import has_expressions
 from faults import FaultSchedule
 from history import History
 from hot_accounts import run_hot_groups
-from limits import LIMIT_CHECKS, MIB, check_size_limits, check_stream_limit
+from limits import LIMIT_CHECKS, check_stream_limit
 from local_cluster import LocalCluster
 from passes import run_passes
 from payments import run_payment_groups
@@ -142,10 +141,8 @@ def report_in_sequence(probes: list[Any]) -> int:
 
 def run_probes(cluster: LocalCluster, client: Client, partitions: list[bytes]) -> int:
     """Runs the checks that need no history, and returns the number of violations."""
-    budgets = re.findall(r'memory_budget = "(\d+)MiB"', (cluster.directory / "cluster.toml").read_text())
-    max_transaction_size = 4 * MIB if any(int(budget) < 512 for budget in budgets) else 8 * MIB
     independent_sequences = [
-        [check_size_limits(client, max_transaction_size), *(check(client) for check in LIMIT_CHECKS)],
+        [check(client) for check in LIMIT_CHECKS],
         [*(check(cluster) for check in COMMAND_CHECKS + CERTIFICATE_CHECKS), check_placement(cluster, client),
          check_metrics(cluster, partitions), check_standard_services(cluster)],
     ]

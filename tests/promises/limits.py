@@ -31,9 +31,9 @@ def make_put(item: bytes, size: int = 1, partition: bytes = PARTITION, kind: int
 
 
 def make_puts_of_total_size(total_size: int) -> Message:
-    """Returns puts whose partitions, items and values have total_size bytes, which is about whole MiB."""
+    """Returns 8 puts whose partitions, items and values have total_size bytes."""
     value_size = MIB - len(PARTITION) - 1
-    sizes = [value_size] * (total_size // MIB - 1) + [value_size + total_size % MIB]
+    sizes = [value_size] * 7 + [value_size + total_size - 8 * MIB]
     return make_transaction(*(make_put(b"%d" % index, size) for index, size in enumerate(sizes)))
 
 
@@ -55,6 +55,7 @@ SIZE_LIMITS: list[tuple[str, int, Callable[[int], Message]]] = [
     ("value", MIB, lambda size: make_transaction(make_put(b"large", size))),
     ("request_id", 255, lambda size: api.Transaction(request_id=b"r" * size, operations=[make_put(b"")])),
     ("operation count", 20_000, make_rows),
+    ("keys and values", 8 * MIB, make_puts_of_total_size),
     ("scan count", 1000, lambda count: make_transaction(*make_scan(limit=1).operations[:] * count)),
     ("scan limit", 10_000, lambda size: make_scan(limit=size)),
 ]
@@ -88,10 +89,9 @@ def compare_values(name: str, actual: object, expected: object) -> Iterator[str]
         yield f"{name}: {str(actual)[:200]}, expected {str(expected)[:200]}"
 
 
-def check_size_limits(client: Client, max_transaction_size: int) -> Iterator[str]:
+def check_size_limits(client: Client) -> Iterator[str]:
     invalid_transactions = list_malformed_transactions()
-    total_size_limit = ("keys and values", max_transaction_size, make_puts_of_total_size)
-    for name, limit, build_transaction in [*SIZE_LIMITS, total_size_limit]:
+    for name, limit, build_transaction in SIZE_LIMITS:
         answer = execute_transaction(client, build_transaction(limit))
         yield from compare_values(f"{name} of {limit}", (answer.outcome, answer.error_message),
                                   (api.COMMITTED, ""))
@@ -214,5 +214,5 @@ def check_stream_limit(cluster: LocalCluster) -> Iterator[str]:
     yield from compare_values("open streams", statuses, Counter(OK=MAX_STREAM_COUNT, RESOURCE_EXHAUSTED=1))
 
 
-# They read the rows of check_size_limits.
-LIMIT_CHECKS = [check_result_limits, check_shard_limits, check_call_limits]
+# In this order, since the later ones read the rows of the first.
+LIMIT_CHECKS = [check_size_limits, check_result_limits, check_shard_limits, check_call_limits]

@@ -101,6 +101,26 @@ TEST_F(ShardsOfOneHome, AppendsBeyondTheLimitAreRejectedAlsoIfThreeNodesLeadThem
   for (const ShardId shard : row_shards_) move_leader(shard, kVirginia);
 }
 
+// Virginia stores all three shards, whose homes differ.
+class HomesOfOneNode : public OwnPoolBytes {
+ protected:
+  void configure_cluster(ClusterSpec& spec) override {
+    OwnPoolBytes::configure_cluster(spec);
+    spec.options.memory_limits.stored_appended_bytes = size_t{18} << 20;
+  }
+};
+
+TEST_F(HomesOfOneNode, AppendsWithinTheLimitOfTheNodeCommit) { EXPECT_EQ(append_to_rows(6), "committed"); }
+
+TEST_F(HomesOfOneNode, AppendsBeyondTheLimitOfTheNodeAreRejected) {
+  EXPECT_THAT(append_to_rows(7), StartsWith("rejected value_too_large"));
+}
+
+TEST_F(HomesOfOneNode, OnlyHomeWithAppendsGetsMoreThanAnEqualShare) {
+  row_shards_ = {kOregon};
+  EXPECT_EQ(append_to_rows(15), "committed");
+}
+
 TEST_F(OwnPoolBytes, ResultsBeyondTheirLimitAreRejected) {
   Operations operations;
   for (const Key& key : put_large_rows(7)) operations.push_back(make_get(key));

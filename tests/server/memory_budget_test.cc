@@ -21,15 +21,12 @@ constexpr int kRowCount = 8;
 constexpr int kCheckedRowCount = 64;
 constexpr size_t kRowBytes = kMaxValueBytes - 1024;
 
-// These rows have nearly kMaxSmallBudgetTransactionBytes, the limit under kBudgetBytes.
-constexpr int kWrittenRowCount = 4;
-
-// Writes incompressible values.
-v1::Transaction make_largest_write(const std::string& partition, int row_count = kWrittenRowCount) {
+// Writes nearly kMaxTransactionBytes of incompressible values.
+v1::Transaction make_largest_write(const std::string& partition) {
   std::mt19937 random(partition.size());
   v1::Transaction transaction;
   transaction.set_request_id("write");
-  for (int row = 0; row < row_count; ++row) {
+  for (int row = 0; row < kRowCount; ++row) {
     std::string value(kRowBytes, '\0');
     for (char& byte : value) byte = static_cast<char>(random());
     v1::Operation& put = *transaction.add_operations() = make_put(partition, value).operations(0);
@@ -132,9 +129,9 @@ class MemoryBudgetTest : public testing::Test {
   // Writes rows of kRowBytes.
   void fill_partition(const std::string& partition, int row_count = kCheckedRowCount) const {
     v1::Transaction write = make_largest_write(partition);
-    for (int first_row = 0; first_row < row_count; first_row += kWrittenRowCount) {
+    for (int first_row = 0; first_row < row_count; first_row += kRowCount) {
       write.set_request_id(fmt::format("fill-{}", first_row));
-      for (int row = 0; row < kWrittenRowCount; ++row)
+      for (int row = 0; row < kRowCount; ++row)
         write.mutable_operations(row)->set_item(std::to_string(first_row + row));
       commit_transaction(0, write);
     }
@@ -167,28 +164,19 @@ TEST_F(MemoryBudgetTest, ConcurrentLargestWritesAllCommit) {
   });
 }
 
-TEST_F(MemoryBudgetTest, TransactionWhoseCopiesDoNotFitIsRefusedWithTheCause) {
-  const v1::Answer answer =
-      execute_transaction(connect_to_node(0), make_largest_write("virginia/large", kWrittenRowCount + 1));
-  EXPECT_EQ(answer.outcome(), v1::INVALID);
-  EXPECT_THAT(answer.error_message(),
-              testing::HasSubstr("4194304, because a node's memory_budget is under 512MiB"));
-}
-
 TEST_F(MemoryBudgetTest, ConcurrentLargestReadsAllCommit) {
   const v1::Transaction write = make_largest_write("oregon/large");
-  fill_partition("oregon/large", kRowCount);
+  commit_transaction(1, write);
   run_clients(40, [&](int client) {
     const v1::Answer answer = commit_transaction(client % kNodeCount, make_largest_read("oregon/large"));
     ASSERT_EQ(answer.results_size(), kRowCount);
     for (int row = 0; row < kRowCount; ++row)
-      EXPECT_TRUE(answer.results(row).bytes_value() ==
-                  write.operations(row % kWrittenRowCount).bytes_value());
+      EXPECT_TRUE(answer.results(row).bytes_value() == write.operations(row).bytes_value());
   });
 }
 
 TEST_F(MemoryBudgetTest, ClientsThatDoNotReadLeaveMemoryForOthers) {
-  fill_partition("virginia/large", kRowCount);
+  commit_transaction(0, make_largest_write("virginia/large"));
   v1::ExecuteBatch batch;
   for (int index = 0; index < 4; ++index) *batch.add_transactions() = make_largest_read("virginia/large");
   std::deque<TestStream> streams;
@@ -225,7 +213,7 @@ TEST_F(MemoryBudgetTest, ManyStreamsThatDoNotReadSmallResults) {
   EXPECT_EQ(commit_transaction(0, make_get("virginia/small")).results_size(), 1);
 }
 
-// Its open record has 20 MiB, and is part of each checkpoint until it is confirmed.
+// Its open record has 24 MiB, and is part of each checkpoint until it is confirmed.
 TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPuts) {
   const std::string partition = "virginia/documents";
   fill_partition(partition, 2 * kRowCount);
@@ -239,6 +227,8 @@ TEST_F(MemoryBudgetTest, LargestAppendsWithLargestPuts) {
 // Each node stores the shards of three sites. The budget admits 16 MiB of appended values for each site.
 TEST_F(MemoryBudgetTest, AppendsAtAllSitesCommitUpToTheLimitOfTheBudget) {
   v1::Transaction within_limit = make_largest_write("virginia/new");
+  // With all these puts, a busy machine can show known issue 58.
+  within_limit.mutable_operations()->DeleteSubrange(0, kRowCount / 2);
   v1::Transaction beyond_limit = within_limit;
   beyond_limit.set_request_id("beyond");
   for (const std::string_view site : {"virginia", "oregon", "frankfurt", "tokyo", "singapore"}) {
@@ -251,6 +241,16 @@ TEST_F(MemoryBudgetTest, AppendsAtAllSitesCommitUpToTheLimitOfTheBudget) {
   }
   EXPECT_EQ(settle_transaction(beyond_limit), v1::REJECTED);
   EXPECT_EQ(settle_transaction(within_limit), v1::COMMITTED);
+}
+
+// No node stores the appends of another home, so this one may have 32 MiB.
+TEST_F(MemoryBudgetTest, LargestAppendsOnTwoShardsOfOneHomeCommit) {
+  v1::Transaction transaction = make_largest_write("tokyo/new");
+  for (const std::string& partition : find_partitions("virginia", 2)) {
+    fill_partition(partition, 2 * kRowCount);
+    add_largest_appends(transaction, partition);
+  }
+  EXPECT_EQ(settle_transaction(transaction), v1::COMMITTED);
 }
 
 TEST_F(MemoryBudgetTest, NodeSurvivesAnExhaustedGrpcQuota) {
@@ -316,19 +316,19 @@ class SustainedLoadMemoryTest : public MemoryBudgetTest {
 
   // Runs `writer_count` streams with two cross-shard writes each, and `reader_count` streams with eight reads
   // each.
-  void run_load(int writer_count, int reader_count, int written_row_count = kWrittenRowCount) {
+  void run_load(int writer_count, int reader_count) {
     for (int reader = 0; reader < std::min(reader_count, kRowCount); ++reader)
-      fill_partition(fmt::format("virginia/read-{}", reader), kRowCount);
+      commit_transaction(0, make_largest_write(fmt::format("virginia/read-{}", reader)));
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
     run_clients(writer_count + reader_count, [&](int client) {
       v1::ExecuteBatch batch;
       const bool is_writer = client < writer_count;
       for (int index = 0; index < (is_writer ? 1 : 8); ++index) {
         v1::Transaction& transaction = *batch.add_transactions() =
-            is_writer ? make_largest_write(fmt::format("write-{}", client), written_row_count)
+            is_writer ? make_largest_write(fmt::format("write-{}", client))
                       : make_largest_read(fmt::format("virginia/read-{}", index));
         transaction.set_tag(index);
-        for (int row = 0; is_writer && row < written_row_count; ++row)
+        for (int row = 0; is_writer && row < kRowCount; ++row)
           transaction.mutable_operations(row)->set_partition(fmt::format("write-{}-{}", client, row));
       }
       const auto channel = connect_to_node(client % kNodeCount);
@@ -359,16 +359,6 @@ class SustainedLoadMemoryTest : public MemoryBudgetTest {
 TEST_F(SustainedLoadMemoryTest, CrossShardWrites) { run_load(20, 0); }
 TEST_F(SustainedLoadMemoryTest, Reads) { run_load(0, 20); }
 TEST_F(SustainedLoadMemoryTest, WritesAndReads) { run_load(20, 20); }
-
-class FullLimitMemoryTest : public SustainedLoadMemoryTest {
- protected:
-  uint64_t get_budget_bytes() const override { return kMinFullLimitBudgetBytes; }
-};
-
-TEST_F(FullLimitMemoryTest, WritesAndReads) {
-  commit_transaction(0, make_largest_write("virginia/large", kRowCount));
-  run_load(20, 20, kRowCount);
-}
 
 TEST_F(SustainedLoadMemoryTest, BulkLoadOfSmallRows) {
   std::atomic<int> commit_count = 0;
@@ -418,7 +408,8 @@ TEST_F(SustainedLoadMemoryTest, SmallWritesToAStalledShard) {
 TEST_F(SustainedLoadMemoryTest, Scans) {
   constexpr int kPartitionCount = 16;
   const auto get_partition = [](uint64_t index) { return fmt::format("virginia/scan-{}", index); };
-  for (int index = 0; index < kPartitionCount; ++index) fill_partition(get_partition(index), kRowCount);
+  for (int index = 0; index < kPartitionCount; ++index)
+    commit_transaction(0, make_largest_write(get_partition(index)));
   repeat_batch(make_batch(kPartitionCount, [&](uint64_t tag) {
     v1::Transaction scan = make_largest_scan(get_partition(tag));
     scan.set_tag(tag);

@@ -32,20 +32,25 @@ TEST(MemoryPlanTest, BudgetLimitsTheReplicasThatEnlargeTheWriteBuffers) {
   EXPECT_GE(MemoryPlan(8192 * kMebibyte).get_max_replica_count(), 4096U);
 }
 
-TEST(MemoryPlanTest, AppendsOfAllHomesFitTheSmallestBudget) {
+TEST(MemoryPlanTest, StoredAppendsFitTheSmallestBudgetWithAReplica) {
   ClusterConfig config;
   config.nodes.resize(9, {.resources = {.memory_budget_bytes = 8192 * kMebibyte}});
   Topology topology;
   topology.shards = {{.replicas = {0, 1, 2}}, {.replicas = {1, 2, 0}}};
   const auto compute_limit_mib = [&] { return compute_append_limit(config, topology, 0) / kMebibyte; };
-  EXPECT_EQ(compute_limit_mib(), 218U);
+  EXPECT_EQ(compute_limit_mib(), 656U);
   config.nodes[8].resources.memory_budget_bytes = 256 * kMebibyte;
-  EXPECT_EQ(compute_limit_mib(), 218U);
+  EXPECT_EQ(compute_limit_mib(), 656U);
   topology.shards.push_back({.replicas = {0, 1, 8}});
-  EXPECT_EQ(compute_limit_mib(), 16U);
-  // Node 8 then follows six homes. The configuration lacks node 9.
-  for (NodeId home = 3; home < 8; ++home) topology.shards.push_back({.replicas = {home, 9, 8}});
-  EXPECT_EQ(compute_limit_mib(), 8U);
+  EXPECT_EQ(compute_limit_mib(), 48U);
+  // The configuration lacks node 9.
+  topology.shards.back() = {.replicas = {0, 1, 9}};
+  EXPECT_EQ(compute_limit_mib(), 656U);
+}
+
+TEST(MemoryPlanTest, EveryBudgetAdmitsTheLargestAppendsOnTwoShardsOfAHome) {
+  EXPECT_EQ(MemoryPlan(256 * kMebibyte).limit_options({}, 1).memory_limits.appended_bytes, 32 * kMebibyte);
+  EXPECT_EQ(MemoryPlan(8192 * kMebibyte).limit_options({}, 1).memory_limits.appended_bytes / kMebibyte, 222U);
 }
 
 TEST(MemoryPlanTest, SnapshotsGetTheirOwnPoolIfThatOfTheEpochsIsSmall) {

@@ -40,8 +40,9 @@ class DiskFaultTest : public SystemTest {
     std::filesystem::path table;
     const auto directory = cluster_->get_config().nodes[kVirginia].data_directory / "data/shard-0";
     const std::set<std::filesystem::path> old_files(std::filesystem::directory_iterator(directory), {});
-    EXPECT_THAT(execute_at(kVirginia, client::Transaction().put_integer("virginia/alice", "balance", balance)),
-                is_committed());
+    EXPECT_THAT(
+        execute_at(kVirginia, client::Transaction().put_integer("virginia/alice", "balance", balance)),
+        is_committed());
     wait_until("a new table has the balance", [&] {
       admin_->flush_write_buffers(kTimeout);
       for (const auto& entry : std::filesystem::directory_iterator(directory)) {

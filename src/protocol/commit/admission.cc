@@ -37,7 +37,7 @@ void Admission::reject_excess(const Piece& piece, Evaluation& evaluation) {
     executor_.reject_evaluation(
         make_result_limit_rejection(earlier.result_bytes, evaluation.verdict.results));
   } else if (own.appended_bytes > 0 &&
-             earlier.appended_bytes + own.appended_bytes > context_.options.memory_limits.appended_bytes) {
+             earlier.appended_bytes + own.appended_bytes > get_append_limit(piece)) {
     executor_.reject_evaluation({.outcome = Outcome::kRejected,
                                  .reject_reason = RejectReason::kValueTooLarge,
                                  .failed_operation = evaluation.last_append});

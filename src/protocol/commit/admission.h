@@ -116,6 +116,14 @@ class Admission {
 
   void update_charge() { charge_.set_bytes(get_pooled_bytes()); }
 
+  // Returns the most bytes that the appends of the piece's transaction may produce on the shards of this
+  // home.
+  size_t get_append_limit(const Piece& piece) const {
+    const size_t limit_bytes = context_.options.memory_limits.appended_bytes;
+    const size_t share_bytes = size_t{piece.content.home_append_mebibytes} << 20;
+    return share_bytes == 0 ? limit_bytes : std::min(limit_bytes, share_bytes);
+  }
+
  private:
   // A leader holds each write in its overlay and in an epoch.
   static constexpr size_t kCopyCount = 2;

@@ -67,6 +67,7 @@ void Decider::start_own_attempt(DecideRequest request, const Piece& piece, Reser
     append_encoded(operations, operation.index, operation);
   request.piece = {operations, content.request_id, {}, piece.lock_plan.intends_to_write};
   request.piece.priority_boost_us = piece.lock_plan.priority_boost_us;
+  request.piece.home_append_mebibytes = content.home_append_mebibytes;
   // The new piece needs its own copy of the bytes, and may be forwarded as this message.
   const std::string fields = encode(request);
   const bool is_valid = decode(fields, request) && add_piece(request, fields, std::move(reservation));

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "model/computed_operation.h"
+#include "protocol/commit/append_limit.h"
 #include "protocol/commit/lagging_origin.h"
 #include "protocol/commit/token_order.h"
 
@@ -101,6 +102,13 @@ bool Origin::submit_piece(const Submit& submit, std::string_view fields, SendPro
   if (!admit_remote_pieces(*piece)) {
     piece->on_aborted({Cause::kWorkerQueue});
     return true;
+  }
+  const size_t max_stored_bytes = context_.options.memory_limits.stored_appended_bytes;
+  if (piece->split.append_count * kMaxValueBytes > max_stored_bytes) [[unlikely]] {
+    Transaction transaction;
+    if (!decode(submit.transaction, transaction)) return false;
+    piece->content.home_append_mebibytes =
+        compute_home_append_mebibytes(transaction.operations, context_.topology, max_stored_bytes);
   }
   piece->lock_plan.intends_to_write = piece->split.intends_to_write;
   piece->plan_locks();
@@ -440,7 +448,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
                         .start_timestamp = piece.lock_plan.priority.start_timestamp,
                         .send = piece.send};
   const auto make_prepare_request = [&](const RemotePiece& remote) {
-    return PrepareRequest{attempt, remote.make_request(piece.lock_plan),
+    return PrepareRequest{attempt, remote.make_request(piece),
                           static_cast<uint32_t>(piece.longest_round_trip.count()), piece.decider_access_rate};
   };
   const auto is_deferred = [&, is_waiting = awaits_lagging_vote(piece)](const RemotePiece& remote) {
@@ -465,7 +473,7 @@ void Origin::start_attempt(OriginPiece& piece, Evaluation& evaluation) {
   Participant::Prepared& prepared = participant_.prepare_piece(attempt, piece, evaluation, request.vote);
   for (const RemotePiece& remote : split.remote_pieces) {
     if (remote.shard == piece.decider) {
-      request.piece = remote.make_request(piece.lock_plan);
+      request.piece = remote.make_request(piece);
     } else if (is_deferred(remote)) {
       continue;
     } else if (has_similar_lag(remote.shard)) {

@@ -71,7 +71,7 @@ bool Participant::should_decide(const ParticipantPiece& piece) const {
          rank.access_rate >= kContendedAccessRate && rank.access_rate / 2 > piece.decider_access_rate;
 }
 
-Vote Participant::make_vote(const Evaluation& evaluation) const {
+Vote Participant::make_vote(const Piece& piece, const Evaluation& evaluation) const {
   return {.shard = shard_,
           .verdict = evaluation.verdict,
           .dependencies = evaluation.dependencies,
@@ -79,7 +79,7 @@ Vote Participant::make_vote(const Evaluation& evaluation) const {
           .finding = evaluation.finding,
           .appended_byte_count = evaluation.appended_byte_count,
           .last_append = evaluation.last_append,
-          .max_appended_bytes = context_.options.memory_limits.appended_bytes,
+          .max_appended_bytes = admission_.get_append_limit(piece),
           .has_conclusive_conflict = evaluation.has_conclusive_conflict};
 }
 
@@ -92,7 +92,7 @@ void Participant::send_vote(const ParticipantPiece& piece, Evaluation& evaluatio
     return;
   }
   executor_.order_evaluation(evaluation);
-  message.vote = make_vote(evaluation);
+  message.vote = make_vote(piece, evaluation);
   context_.router.send_to_leader(piece.attempt.decider, message);
 }
 
@@ -115,7 +115,7 @@ Participant::Prepared& Participant::prepare_piece(const Attempt& attempt, const 
         admission_.charge_write_results(attempt.decider, evaluation.verdict.results.size());
   prepared.position = builder_.take_position();
   prepared.priority_boost_us = piece.lock_plan.priority_boost_us;
-  vote = make_vote(evaluation);
+  vote = make_vote(piece, evaluation);
   vote.dependencies.add_position(prepared.position);
   vote.is_prepared = true;
   vote.has_empty_id_partition = evaluation.has_empty_id_partition;

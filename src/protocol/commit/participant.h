@@ -110,7 +110,7 @@ class Participant {
   bool should_decide(const ParticipantPiece& piece) const;
   Prepared& take_locks(RecordId id, const PrepareRecord& record,
                        const std::optional<KeyDeferral>& key_deferral, Duration lock_duration);
-  Vote make_vote(const Evaluation& evaluation) const;
+  Vote make_vote(const Piece& piece, const Evaluation& evaluation) const;
   void send_vote(const ParticipantPiece& piece, Evaluation& evaluation);
   void vote_to_abort(const Attempt& attempt, const PieceAbort& abort);
   void release_messages(Prepared& prepared);

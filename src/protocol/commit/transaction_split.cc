@@ -50,6 +50,7 @@ class Splitter {
     split_.is_write |= operation.is_write();
     split_.adds_data |= operation.is_write() && operation.kind != OperationKind::kDelete;
     split_.is_system_write |= operation.is_write() && is_system_partition(operation.partition);
+    if (operation.kind == OperationKind::kAppend) ++split_.append_count;
     if (!are_equal_bytes(operation.partition, partition_.name))
       select_partition(PartitionName(operation.partition));
     if (index == 0) {

@@ -24,11 +24,11 @@ struct RemotePiece {
   // Set by export_results.
   std::vector<ImportedResult> imports;
 
-  PieceRequest make_request(const LockPlan& origin_plan) const {
+  PieceRequest make_request(const Piece& origin) const {
     return {operations,       request_id,
-            imports,          origin_plan.intends_to_write,
-            skips_operations, origin_plan.priority_boost_us,
-            refused_share};
+            imports,          origin.lock_plan.intends_to_write,
+            skips_operations, origin.lock_plan.priority_boost_us,
+            refused_share,    origin.content.home_append_mebibytes};
   }
 };
 
@@ -49,6 +49,7 @@ struct TransactionSplit {
   // Those of Transaction. With a reason, the origin's piece has only the rows of the request id.
   RejectReason reject_reason = RejectReason::kNone;
   uint16_t failed_operation = 0;
+  uint16_t append_count = 0;
   // Transaction::token_clock.
   uint64_t token_clock = 0;
   // Transaction::age is not 0.

@@ -46,6 +46,7 @@ Piece::~Piece() = default;
 
 bool Piece::decode_content(const PieceRequest& request, std::string_view fields) {
   content.imports = request.imports;
+  content.home_append_mebibytes = request.home_append_mebibytes;
   ShardRequestId& request_id = content.request_id = request.request_id;
   for (std::string_view* view :
        {&request_id.id, &request_id.id_partition, &request_id.first_partition, &request_id.digest_input})

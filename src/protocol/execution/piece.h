@@ -69,6 +69,8 @@ struct PieceContent {
   bool is_look_up = false;
   std::vector<ImportedResult> imports;
   size_t max_result_bytes = kMaxResultBytes;
+  // From the origin's compute_home_append_mebibytes.
+  uint32_t home_append_mebibytes = 0;
 
   // PieceLoader maintains the rest.
   bool is_bound = false;

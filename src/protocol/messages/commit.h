@@ -76,8 +76,16 @@ struct PieceRequest {
   uint32_t priority_boost_us = 0;
   // That of the PieceLimit under which the origin has admitted the send.
   RefusedShare refused_share = 0;
-  TIDELINE_FIELDS(operations, request_id, imports, intends_to_write, skips_operations, priority_boost_us,
-                  refused_share)
+  // As in PieceContent.
+  uint32_t home_append_mebibytes = 0;
+
+  [[maybe_unused]] static constexpr const char* kFieldNames =
+      "operations, request_id, imports, intends_to_write, skips_operations, priority_boost_us, refused_share";
+  void visit_fields(auto& visit) {
+    visit(operations, request_id, imports, intends_to_write, skips_operations, priority_boost_us,
+          refused_share);
+    if (visit.has_version(kVersion6)) visit(home_append_mebibytes);
+  }
 };
 
 // The result of a participant's piece.
@@ -100,7 +108,7 @@ struct Vote {
   // As in Evaluation.
   uint64_t appended_byte_count = 0;
   uint16_t last_append = 0;
-  // The voter's NodeMemoryLimits::appended_bytes. The decider may have a smaller budget.
+  // The voter's Admission::get_append_limit. The decider may have a smaller budget.
   uint64_t max_appended_bytes = 0;
   // As in Evaluation.
   bool has_conclusive_conflict = false;

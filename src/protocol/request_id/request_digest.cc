@@ -52,6 +52,8 @@ RequestDigest compute_canonical_digest(std::string_view operations, uint32_t sal
     });
     if (is_valid) operation.expressions = buffer;
   }
+  // A large value usually contains the marker, and must not be copied for that.
+  if (buffers.empty()) return compute_request_digest(operations, salt);
   return compute_request_digest(encode(decoded), salt);
 }
 

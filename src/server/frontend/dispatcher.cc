@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/prefetch.h"
 #include "model/computed_operation.h"
-#include "server/runtime/memory_plan.h"
 
 namespace tideline {
 namespace {
@@ -66,8 +65,7 @@ Dispatcher::Dispatcher(NodeRuntime& runtime, uint16_t frontend_index, FrontendSt
       window_(get_frontend_share(runtime, limits_.node_in_flight)),
       reserve_(get_frontend_share(runtime, limits_.node_in_flight)),
       incarnation_(runtime.get_incarnation()),
-      parser_({runtime.get_config().cluster_id, incarnation_}, runtime.get_topology().get_bucket_count(),
-              compute_transaction_limit(runtime.get_config())),
+      parser_({runtime.get_config().cluster_id, incarnation_}, runtime.get_topology().get_bucket_count()),
       encoder_({runtime.get_config().cluster_id, incarnation_}, runtime.get_topology().get_bucket_count()),
       load_sampler_(load_recorder, std::random_device{}()),
       slow_request_threshold_(runtime.get_config().protocol.slow_request_threshold),

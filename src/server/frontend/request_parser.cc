@@ -190,7 +190,7 @@ absl::Status TransactionParser::parse_transaction(std::string_view bytes) {
     return absl::InvalidArgumentError(
         fmt::format("operation {}: {}", transaction_.operations.size() - 1, std::string(status.message())));
   }
-  return validate_transaction(transaction_, max_transaction_bytes_);
+  return validate_transaction(transaction_);
 }
 
 absl::Status TransactionParser::read_top_level_fields(std::string_view bytes) {

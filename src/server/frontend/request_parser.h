@@ -23,9 +23,8 @@ absl::Status split_batch(std::string_view batch, std::vector<std::string_view>& 
 // valid until the next call.
 class TransactionParser {
  public:
-  TransactionParser(const TokenCodec& token_codec, size_t shard_count,
-                    size_t max_transaction_bytes = kMaxTransactionBytes)
-      : token_codec_(token_codec), shard_count_(shard_count), max_transaction_bytes_(max_transaction_bytes) {}
+  TransactionParser(const TokenCodec& token_codec, size_t shard_count)
+      : token_codec_(token_codec), shard_count_(shard_count) {}
 
   void set_token_codec(const TokenCodec& token_codec) { token_codec_ = token_codec; }
 
@@ -45,7 +44,6 @@ class TransactionParser {
 
   TokenCodec token_codec_;
   const size_t shard_count_;
-  const size_t max_transaction_bytes_;
   uint64_t tag_ = 0;
   bool is_final_only_ = false;
   std::chrono::milliseconds resend_timeout_{0};

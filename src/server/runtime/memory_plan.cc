@@ -1,8 +1,6 @@
 #include "server/runtime/memory_plan.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 #include "model/limits.h"
 #include "storage/memory_budget.h"
@@ -26,6 +24,8 @@ constexpr uint64_t kMinInFlightBytes = uint64_t{32} << 20;
 constexpr uint64_t kMinExtraWriteBufferBytes = uint64_t{16} << 20;
 // A node holds this many copies of the appended values on its shards.
 constexpr uint64_t kAppendCopyCount = 3;
+// Every budget admits the largest appends on two shards of a home.
+constexpr uint64_t kMinAppendedBytes = 2 * kMaxAppendedBytes;
 // The copies of that transaction's own request.
 constexpr uint64_t kAppendHeadroomBytes = 4 * kMaxTransactionBytes;
 // Holds the largest epoch: the appends and the puts of one transaction on one shard.
@@ -83,11 +83,9 @@ uint64_t MemoryPlan::get_huge_page_bytes() const {
   return budget_bytes_ < kMinHugePageBudgetBytes ? 0 : std::min(budget_bytes_ / 16, kMaxHugePageBytes);
 }
 
-uint64_t MemoryPlan::get_appended_bytes_per_home(size_t home_count) const {
-  // After failovers, a node also holds a leader's copies for other homes, so fewer homes do not raise it.
-  return std::max((in_flight_bytes_ - kAppendHeadroomBytes) / kAppendCopyCount /
-                      std::max<size_t>(home_count, kReplicaCount),
-                  kMaxValueBytes);
+uint64_t MemoryPlan::get_stored_appended_bytes() const {
+  // The libraries assume that the appends of one shard's limit are never rejected for their sum.
+  return std::max((in_flight_bytes_ - kAppendHeadroomBytes) / kAppendCopyCount, kMaxAppendedBytes);
 }
 
 ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replica_count,
@@ -111,6 +109,8 @@ ProtocolOptions MemoryPlan::limit_options(ProtocolOptions options, size_t replic
   limits.write_result_bytes = pooled_bytes_ / 16;
   limits.snapshot_read_bytes = limits.loaded_value_bytes = pooled_bytes_ / 8;
   limits.guaranteed_replica_bytes = limits.leader_bytes / replica_count;
+  // A node stores the shards of three homes on average.
+  limits.appended_bytes = std::max(in_flight_bytes_ / kAppendCopyCount / kReplicaCount, kMinAppendedBytes);
   lower_limit(limits.held_message_bytes, in_flight_bytes_ / 8 / worker_count);
   lower_limit(options.queue_limits.max_bytes, pooled_bytes_ / 4 / worker_count);
   return options;
@@ -132,23 +132,14 @@ ServerLimits MemoryPlan::limit_frontend(ServerLimits limits) const {
   return limits;
 }
 
-size_t compute_transaction_limit(const ClusterConfig& config) {
-  const bool has_small_budget = std::ranges::any_of(config.nodes, [](const NodeConfig& node) {
-    return node.resources.memory_budget_bytes < kMinFullLimitBudgetBytes;
-  });
-  return has_small_budget ? kMaxSmallBudgetTransactionBytes : kMaxTransactionBytes;
-}
-
 uint64_t compute_append_limit(const ClusterConfig& config, const Topology& topology, NodeId own_node) {
-  std::map<NodeId, std::set<NodeId>> homes_by_node;
+  uint64_t limit_bytes = MemoryPool::kUnlimitedBytes;
   for (const Topology::Shard& shard : topology.shards) {
-    for (const NodeId node : shard.replicas) homes_by_node[node].insert(shard.replicas[0]);
-  }
-  uint64_t limit_bytes = UINT64_MAX;
-  for (const auto& [node, homes] : homes_by_node) {
-    const MemoryPlan plan(
-        config.nodes[node < config.nodes.size() ? node : own_node].resources.memory_budget_bytes);
-    limit_bytes = std::min(limit_bytes, plan.get_appended_bytes_per_home(homes.size()));
+    for (const NodeId node : shard.replicas) {
+      const MemoryPlan plan(
+          config.nodes[node < config.nodes.size() ? node : own_node].resources.memory_budget_bytes);
+      limit_bytes = std::min(limit_bytes, plan.get_stored_appended_bytes());
+    }
   }
   return limit_bytes;
 }

@@ -24,8 +24,8 @@ class MemoryPlan {
   uint64_t get_huge_page_bytes() const;
   // Returns the most replicas whose write buffers the budget holds.
   size_t get_max_replica_count() const;
-  // Returns the NodeMemoryLimits::appended_bytes that fits if the node stores shards of `home_count` homes.
-  uint64_t get_appended_bytes_per_home(size_t home_count) const;
+  // Returns the most appended values of one transaction that the node can hold for all its replicas.
+  uint64_t get_stored_appended_bytes() const;
   // These lower the limits of their first argument to what the budget allows.
   ProtocolOptions limit_options(ProtocolOptions options, size_t replica_count, size_t worker_count = 1) const;
   ServerLimits limit_frontend(ServerLimits limits) const;
@@ -40,10 +40,8 @@ class MemoryPlan {
   const uint64_t pooled_bytes_;
 };
 
-// Returns the size of the largest transaction whose copies fit on every node of `config`.
-size_t compute_transaction_limit(const ClusterConfig& config);
-// Returns the NodeMemoryLimits::appended_bytes that fits on every node with a replica. A node that `config`
-// lacks is assumed to have the budget of `own_node`.
+// Returns the NodeMemoryLimits::stored_appended_bytes that fits on every node with a replica. A node that
+// `config` lacks is assumed to have the budget of `own_node`.
 uint64_t compute_append_limit(const ClusterConfig& config, const Topology& topology, NodeId own_node);
 
 }  // namespace tideline

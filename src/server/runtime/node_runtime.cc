@@ -363,7 +363,7 @@ void NodeRuntime::save_start_count() {
 
 void NodeRuntime::start_workers() {
   ProtocolOptions protocol_options = make_protocol_options(storage_->list_shards().size());
-  protocol_options.memory_limits.appended_bytes =
+  protocol_options.memory_limits.stored_appended_bytes =
       compute_append_limit(config_, *get_current_topology(), options_.node);
   const auto memory = std::make_shared<NodeMemory>(protocol_options.memory_limits);
   for (size_t index = 0; index < workers_.size(); ++index) {
