@@ -3,6 +3,7 @@ package tideline
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/big"
 	"os"
@@ -31,8 +32,14 @@ func LoadTLSConfig(caFile, certificateFile, keyFile string) (*tls.Config, error)
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		newConfig, err := readTLSFiles(caFile, certificateFile, keyFile)
+		if errors.Is(err, errRevocationSyntax) {
+			refusingConfig := latestConfig.Clone()
+			refusingConfig.VerifyConnection = func(tls.ConnectionState) error { return err }
+			return refusingConfig, nil
+		}
 		// The files are unusable in the middle of a renewal.
-		if newConfig, err := readTLSFiles(caFile, certificateFile, keyFile); err == nil {
+		if err == nil {
 			latestConfig = newConfig
 		}
 		return latestConfig, nil
@@ -81,6 +88,9 @@ func readTLSFiles(caFile, certificateFile, keyFile string) (*tls.Config, error) 
 	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}, VerifyConnection: checkRevocation}, nil
 }
 
+// A malformed revocation could mean any server.
+var errRevocationSyntax = errors.New("expected revoked_serial=HEX")
+
 var revocationPattern = regexp.MustCompile(`^revoked_serial=([0-9A-Fa-f]+)$`)
 
 // parseRevokedSerials returns a set of decimal numbers.
@@ -92,7 +102,7 @@ func parseRevokedSerials(authority string) (map[string]bool, error) {
 		}
 		match := revocationPattern.FindStringSubmatch(strings.Join(strings.Fields(line), ""))
 		if match == nil {
-			return nil, fmt.Errorf("has %q; expected revoked_serial=HEX", line)
+			return nil, fmt.Errorf("has %q; %w", line, errRevocationSyntax)
 		}
 		serial, _ := new(big.Int).SetString(match[1], 16)
 		serials[serial.String()] = true

@@ -71,9 +71,9 @@ class ChannelFactory:
         with select_poller():
             if self._tls_files is None:
                 return grpc_module.insecure_channel(peer.target, arguments), peer
-            credentials, revoked_serials = self._tls_files.reload_credentials()
+            credentials, revoked_serials, revocation_error = self._tls_files.reload_credentials()
             channel = grpc_module.secure_channel(peer.target, credentials, arguments)
-            return channel, peer._replace(revoked_serials=revoked_serials)
+            return channel, Peer(peer.target, revoked_serials, revocation_error)
 
 
 def _find_grpc_tasks() -> set[asyncio.Task[Any]]:

@@ -18,6 +18,8 @@ class RevokedServerError(Exception):
 class Credentials(NamedTuple):
     channel_credentials: grpc.ChannelCredentials
     revoked_serials: frozenset[int]
+    # Describes a malformed revocation, which could mean any server.
+    revocation_error: str = ""
 
 
 class TlsFiles:
@@ -25,6 +27,8 @@ class TlsFiles:
         self._paths = [Path(path).absolute() for path in (tls.ca_file, tls.key_file, tls.certificate_file)]
         self._contents: list[bytes] = []
         self._load_files()
+        if self._credentials.revocation_error:
+            raise ValueError(self._credentials.revocation_error)
 
     def reload_credentials(self) -> Credentials:
         """Return the previous credentials while the files are unusable, as in the middle of a renewal."""
@@ -47,12 +51,13 @@ class TlsFiles:
         except ssl.SSLError:
             message = f"TLS files '{certificate_path}' and '{key_path}' are not a certificate and its key"
             raise ValueError(message) from None
-        serials = set()
+        serials, error = set(), ""
         for line in re.findall(".*revoked_.*", contents[0].decode("latin-1")):
-            if not (match := re.fullmatch(r"revoked_serial=([0-9A-Fa-f]+)", "".join(line.split()))):
-                raise ValueError(f"TLS file '{ca_path}' has {line!r}; expected revoked_serial=HEX")
-            serials.add(int(match[1], 16))
-        self._credentials = Credentials(grpc.ssl_channel_credentials(*contents), frozenset(serials))
+            if match := re.fullmatch(r"revoked_serial=([0-9A-Fa-f]+)", "".join(line.split())):
+                serials.add(int(match[1], 16))
+            else:
+                error = f"TLS file '{ca_path}' has {line!r}; expected revoked_serial=HEX"
+        self._credentials = Credentials(grpc.ssl_channel_credentials(*contents), frozenset(serials), error)
         self._contents = contents
 
 
@@ -78,9 +83,12 @@ class Peer(NamedTuple):
     # No other channel has it.
     target: str
     revoked_serials: frozenset[int] = frozenset()
+    revocation_error: str = ""
 
     def find_certificate_error(self) -> str | None:
         """Call it after the server's first response."""
+        if self.revocation_error:
+            return self.revocation_error
         if not self.revoked_serials:
             return None
         serials = set(map(_parse_serial_number, list_server_certificates(self.target)))

@@ -20,15 +20,6 @@ namespace {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, /*settings=*/nullptr);
 }
 
-void reload_credentials(ChannelSettings& settings) {
-  try {
-    if (settings.tls) settings.credentials = load_tls_credentials(*settings.tls);
-  } catch (const std::invalid_argument&) {
-    // The files are unusable in the middle of a renewal.
-    return;
-  }
-}
-
 }  // namespace
 
 std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, ChannelSettings& settings,
@@ -39,8 +30,9 @@ std::shared_ptr<grpc::Channel> open_channel(const NodeAddress& address, ChannelS
   const std::string& name =
       settings.tls && !settings.tls->server_name.empty() ? settings.tls->server_name : address.authority;
   if (!name.empty()) arguments.SetSslTargetNameOverride(name);
-  reload_credentials(settings);
-  return grpc::CreateCustomChannel(make_channel_target(address.target), settings.credentials, arguments);
+  const auto credentials =
+      settings.tls ? reload_tls_credentials(*settings.tls, settings.credentials) : settings.credentials;
+  return grpc::CreateCustomChannel(make_channel_target(address.target), credentials, arguments);
 }
 
 ChannelSettings make_channel_settings(const std::optional<TlsOptions>& tls, int max_response_bytes) {

@@ -42,6 +42,10 @@ bool is_key_pair(const grpc::SslCredentialsOptions& texts) {
   return is_pair;
 }
 
+struct RevocationSyntaxError : std::invalid_argument {
+  using std::invalid_argument::invalid_argument;
+};
+
 std::set<std::string> list_revoked_serials(const TlsOptions& tls, const std::string& authority_text) {
   constexpr std::string_view kPrefix = "revoked_serial=";
   std::set<std::string> serials(tls.revoked_serials.begin(), tls.revoked_serials.end());
@@ -53,7 +57,7 @@ std::set<std::string> list_revoked_serials(const TlsOptions& tls, const std::str
     const size_t digit_count = line.starts_with(kPrefix) ? BN_hex2bn(&number, &line[kPrefix.size()]) : 0;
     const OpenSslHandle<BIGNUM> serial(number);
     if (digit_count == 0 || kPrefix.size() + digit_count != line.size())
-      throw std::invalid_argument("TLS file '" + tls.ca_file + "' has '" + line +
+      throw RevocationSyntaxError("TLS file '" + tls.ca_file + "' has '" + line +
                                   "'; expected revoked_serial=HEX");
     serials.insert(net::format_number(serial));
   }
@@ -63,13 +67,16 @@ std::set<std::string> list_revoked_serials(const TlsOptions& tls, const std::str
 // gRPC's stable API shows the server's certificate only to the credentials of a call.
 class RevocationCheck final : public grpc::MetadataCredentialsPlugin {
  public:
-  explicit RevocationCheck(std::set<std::string> serials) : serials_(std::move(serials)) {}
+  // With `error`, every server is refused.
+  RevocationCheck(std::set<std::string> serials, std::string error)
+      : serials_(std::move(serials)), error_(std::move(error)) {}
 
   bool IsBlocking() const override { return false; }
 
   grpc::Status GetMetadata(grpc::string_ref /*service_url*/, grpc::string_ref /*method_name*/,
                            const grpc::AuthContext& context,
                            std::multimap<std::string, std::string>* /*metadata*/) override {
+    if (!error_.empty()) return {grpc::UNAVAILABLE, error_};
     const std::vector<grpc::string_ref> texts = context.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
     const auto certificate =
         texts.empty() ? nullptr : parse_pem({texts[0].data(), texts[0].size()}, PEM_read_bio_X509);
@@ -82,7 +89,16 @@ class RevocationCheck final : public grpc::MetadataCredentialsPlugin {
 
  private:
   const std::set<std::string> serials_;
+  const std::string error_;
 };
+
+std::shared_ptr<grpc::ChannelCredentials> add_revocation_check(
+    const std::shared_ptr<grpc::ChannelCredentials>& credentials, std::set<std::string> serials,
+    std::string error = "") {
+  return grpc::CompositeChannelCredentials(
+      credentials, grpc::MetadataCredentialsFromPlugin(
+                       std::make_unique<RevocationCheck>(std::move(serials), std::move(error))));
+}
 
 }  // namespace
 
@@ -99,10 +115,16 @@ std::shared_ptr<grpc::ChannelCredentials> load_tls_credentials(const TlsOptions&
   }
   std::set<std::string> serials = list_revoked_serials(tls, texts.pem_root_certs);
   auto credentials = grpc::SslCredentials(texts);
-  if (serials.empty()) return credentials;
-  return grpc::CompositeChannelCredentials(
-      credentials,
-      grpc::MetadataCredentialsFromPlugin(std::make_unique<RevocationCheck>(std::move(serials))));
+  return serials.empty() ? credentials : add_revocation_check(credentials, std::move(serials));
+}
+
+std::shared_ptr<grpc::ChannelCredentials> reload_tls_credentials(
+    const TlsOptions& tls, std::shared_ptr<grpc::ChannelCredentials>& previous) try {
+  return previous = load_tls_credentials(tls);
+} catch (const RevocationSyntaxError& error) {
+  return add_revocation_check(previous, {}, error.what());
+} catch (const std::invalid_argument&) {
+  return previous;
 }
 
 }  // namespace tideline::client

@@ -120,6 +120,26 @@ def test_malformed_revocation_is_an_error(client, authority):
     assert result.outcome == "error" and "expected revoked_serial=HEX" in result.message
 
 
+def test_running_client_opens_no_connection_until_a_malformed_revocation_is_corrected(
+    client, start_node, authority
+):
+    [node] = start_nodes(start_node, authority, "tokyo")
+    client.connect(node, tls=make_tls_options(authority), failover_timeout_ms=120_000)
+    client.commit(DEPOSIT)
+    authority_path = authority.get_path("ca.crt")
+    valid_text = authority_path.read_text()
+    authority_path.write_text(valid_text + "revoked_serial=5D:1A\n")
+    node.stop_server()
+    node.start_server()
+    call = client.submit(DEPOSIT)
+    # A client that ignores the line reconnects in this time.
+    time.sleep(1)
+    assert len(node.sends) == 1
+    authority_path.with_suffix(".new").write_text(valid_text)
+    authority_path.with_suffix(".new").replace(authority_path)
+    assert call.wait_for_result().outcome == "committed"
+
+
 def test_running_client_reads_its_renewed_certificate(client, start_node, authority, tmp_path):
     def restart_node(authority_path=None):
         node.stop_server()

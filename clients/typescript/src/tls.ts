@@ -11,9 +11,14 @@ interface TlsState {
   revokedSerials: Set<bigint>;
 }
 
+/** Such a line could mean any server. */
+class RevocationSyntaxError extends Error {}
+
 function parseRevokedSerial(line: string): bigint {
   const digits = /^revoked_serial=([0-9A-Fa-f]+)$/.exec(line.replace(/\s/g, ""))?.[1];
-  if (digits === undefined) throw new Error(`caFile has ${JSON.stringify(line)}; expected revoked_serial=HEX`);
+  if (digits === undefined) {
+    throw new RevocationSyntaxError(`caFile has ${JSON.stringify(line)}; expected revoked_serial=HEX`);
+  }
   return BigInt(`0x${digits}`);
 }
 
@@ -36,7 +41,10 @@ export class TlsFiles {
   reloadCredentials(serverName: string): grpc.ChannelCredentials {
     try {
       this.#state = this.#readFiles();
-    } catch {
+    } catch (error) {
+      if (error instanceof RevocationSyntaxError) {
+        return grpc.credentials.createFromSecureContext(this.#state.context, { checkServerIdentity: () => error });
+      }
       // The files are unusable in the middle of a renewal.
     }
     const { context, revokedSerials } = this.#state;

@@ -5,6 +5,7 @@ import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannelBuilder;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -149,7 +150,7 @@ public final class Client implements AutoCloseable {
   }
 
   /** Returns the settings of a channel to {@code address}, which belongs to the HOST:PORT {@code name}. */
-  ManagedChannelBuilder<?> makeChannelBuilder(String name, InetAddress address) throws UnknownHostException {
+  ManagedChannelBuilder<?> makeChannelBuilder(String name, InetAddress address) throws IOException {
     String authority = serverName.isEmpty() ? name : serverName;
     // java.net.URI, with which gRPC checks an authority, finds no host in a name with an underscore.
     if (tlsFiles == null) {

@@ -7,6 +7,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -81,7 +82,7 @@ final class FeedReader {
         } else if (readStream(target)) {
           return;
         }
-      } catch (UnknownHostException exception) {
+      } catch (IOException exception) {
         handleFailure(target, Status.UNAVAILABLE.withDescription(exception.getMessage()));
       }
     }
@@ -110,7 +111,7 @@ final class FeedReader {
   }
 
   /** Returns true if the feed has ended. */
-  private boolean readStream(Target target) throws InterruptedException, UnknownHostException {
+  private boolean readStream(Target target) throws InterruptedException, IOException {
     ManagedChannel channel =
         client.makeChannelBuilder(target.name, target.address).maxInboundMessageSize(Integer.MAX_VALUE).build();
     try {

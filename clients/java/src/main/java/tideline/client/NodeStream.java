@@ -105,7 +105,7 @@ final class NodeStream implements Connection {
     }
   }
 
-  private void openChannel(List<InetAddress> addresses) throws UnknownHostException {
+  private void openChannel(List<InetAddress> addresses) throws IOException {
     client.dispatcher.endpointSet.assignAddresses(endpoint, addresses);
     if (endpoint.address == null)
       throw new UnknownHostException("the host has fewer addresses than before");

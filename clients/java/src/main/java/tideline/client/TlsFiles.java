@@ -40,6 +40,15 @@ final class TlsFiles {
   private static final Pattern REVOCATION = Pattern.compile("revoked_serial=([0-9A-Fa-f]+)");
   private static final Pattern PRIVATE_KEY = Pattern.compile("BEGIN PRIVATE KEY-----([^-]*)");
 
+  /** Such a line could mean any server. */
+  private static final class RevocationSyntaxException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RevocationSyntaxException(String message) {
+      super(message);
+    }
+  }
+
   private static final class RevocationChecker extends PKIXCertPathChecker {
     private final Set<BigInteger> serials = new HashSet<>();
 
@@ -80,9 +89,11 @@ final class TlsFiles {
     loadFiles();
   }
 
-  synchronized ChannelCredentials reloadCredentials() {
+  synchronized ChannelCredentials reloadCredentials() throws IOException {
     try {
       loadFiles();
+    } catch (RevocationSyntaxException exception) {
+      throw exception;
     } catch (IOException exception) {
       // The files are unusable in the middle of a renewal.
     }
@@ -113,7 +124,7 @@ final class TlsFiles {
     for (String line : authority.lines().filter(line -> line.contains("revoked_")).toList()) {
       Matcher matcher = REVOCATION.matcher(line.replaceAll("\\s", ""));
       if (!matcher.matches())
-        throw new IOException(caFile + " has \"" + line + "\"; expected revoked_serial=HEX");
+        throw new RevocationSyntaxException(caFile + " has \"" + line + "\"; expected revoked_serial=HEX");
       checker.serials.add(new BigInteger(matcher.group(1), 16));
     }
     Set<TrustAnchor> anchors = parseCertificates(caFile, authority)
