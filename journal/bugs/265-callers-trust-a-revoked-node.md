@@ -12,4 +12,4 @@ and keep the last usable set during a renewal. An archiver ends a feed whose cal
 **Tests.** `tests/conformance/test_tls.py` for all five libraries. `test_command_refuses_a_revoked_node` and `test_archiver_refuses_revoked_nodes_after_a_reload` in `tests/server`.
 
 **Cost.** Three file reads for each connection. A key that does not match its certificate is now an error when the client is created. Callers check only the server's own certificate, so a leaked intermediate authority still needs a new authority.
-A library keeps a connection that is already open. A malformed `revoked_` line is an error when a client is created, but a running one silently keeps its previous files: refusing to connect would turn a typing error into an outage at the next failover.
+A library keeps a connection that is already open.

@@ -11,8 +11,8 @@ namespace tideline::client {
 // revoked. Throws std::invalid_argument if a file is unreadable or malformed, or if the key is not that of
 // the certificate.
 std::shared_ptr<grpc::ChannelCredentials> load_tls_credentials(const TlsOptions& tls);
-// Updates and returns `previous`, which stays while the files are unusable, as in the middle of a renewal. A malformed revocation could
-// mean any server, so all calls with the result then fail with UNAVAILABLE.
+// Updates and returns `previous`, which stays while the files are unusable, as in the middle of a renewal. A
+// malformed revocation could mean any server, so all calls with the result then fail with UNAVAILABLE.
 std::shared_ptr<grpc::ChannelCredentials> reload_tls_credentials(
     const TlsOptions& tls, std::shared_ptr<grpc::ChannelCredentials>& previous);
 

@@ -56,6 +56,15 @@ def test_starts_at_the_call_through_a_node_whose_clock_is_ahead(cluster, tmp_pat
     assert request_ids == [b"after"] and start_clock / 1e6 > call_time - 120
 
 
+def test_starts_a_second_early_while_a_node_is_silent(cluster):
+    cluster.run_command("cluster", "fault", "kill", "oregon-1")
+
+    def measure_lag():
+        return time.time() - wait_for_directory(cluster.endpoints[SITES.index("virginia")]).node_time / 1e6
+
+    wait_until(lambda: measure_lag() > 0.9, timeout=30)
+
+
 def read_fresh_clock(cluster):
     with connect_client(cluster) as client:
         result = client.read_snapshot(Transaction().get("virginia/ann", "balance"), fresh=True)

@@ -205,6 +205,17 @@ TEST_F(ClockGuardTest, SlowClockInABareMajorityDoesNotMoveTheTrailingClock) {
   EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);
 }
 
+TEST_F(ClockGuardTest, SilentNodeOrOneThatFollowsASlowClockMayHaveLateStamps) {
+  exchange_hellos(0s, correct_peers_);
+  EXPECT_TRUE(clock_.may_have_late_stamps);
+  exchange_hellos(0s, {{5, 0s}, {6, -30s}});
+  EXPECT_FALSE(clock_.may_have_late_stamps);
+  for (const Duration followed_error : {0s, -29s}) {
+    guard_.add_sample(6, get_wall_clock(-30s), now_, now_, get_wall_clock(followed_error));
+    EXPECT_EQ(guard_.update_estimate(now_, get_wall_clock(0s)).may_have_late_stamps, followed_error != 0s);
+  }
+}
+
 TEST_F(ClockGuardTest, DelayedRequestsDoNotAdvanceTheTrailingClock) {
   exchange_hellos(0s, correct_peers_, /*request_delay=*/800ms);
   EXPECT_EQ(Duration(clock_.get_trailing_clock(now_)), true_time_);

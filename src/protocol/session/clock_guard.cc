@@ -80,6 +80,7 @@ void ClockGuard::add_sample(NodeId peer, uint64_t wall_clock, Time request_time,
                 now + kSampleLifetime};
   sample.best_offset = sample.offset;
   sample.lead = std::max(compute_offset(highest_clock, now) - sample.offset.lower, Duration(0));
+  sample.has_estimate = highest_clock != 0;
   // Intervals that do not overlap mean that one of the two clocks has been set.
   if (previous.expiry_time != Time::min()) {
     const Duration drift = (sample.expiry_time - previous.expiry_time) / kInverseDriftRate;
@@ -153,6 +154,16 @@ Duration ClockGuard::compute_trailing_offset(Time now, const OffsetInterval& med
   return std::max(trailing_offset, estimate_.offset.lower);
 }
 
+bool ClockGuard::may_have_late_stamps(Time now) const {
+  for (size_t node = 0; node < samples_.size(); ++node) {
+    const Sample& sample = samples_[node];
+    if (node == node_ || !topology_.nodes[node].is_active()) continue;
+    if (sample.expiry_time <= now) return true;
+    if (sample.has_estimate && sample.best_offset.upper + sample.lead < estimate_.offset.lower) return true;
+  }
+  return false;
+}
+
 const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   add_sample(node_, wall_clock, now, now);
   std::vector<OffsetInterval> site_offsets =
@@ -166,6 +177,7 @@ const ClusterClock& ClockGuard::update_estimate(Time now, uint64_t wall_clock) {
   estimate_.leading_offset = compute_leading_offset(now, /*includes_leads=*/true);
   sampled_leading_offset_ = compute_leading_offset(now, /*includes_leads=*/false);
   estimate_.trailing_offset = compute_trailing_offset(now, median);
+  estimate_.may_have_late_stamps = may_have_late_stamps(now);
   estimate_.is_contradicted = !has_agreeing_sample(now, estimate_.offset);
   estimate_.attested_offset = Duration::min();
   if (estimate_.is_reading_bounded(now, estimate_.correct_reading(now, wall_clock))) {

@@ -37,7 +37,7 @@ struct ClusterClock {
   // unnecessary.
   uint64_t get_attested_clock(Time now) const;
   // Returns a time that the stamps of all nodes have reached, or 0 without samples from a majority of
-  // sites.
+  // sites. See also may_have_late_stamps.
   uint64_t get_trailing_clock(Time now) const;
   // Returns how far `wall_clock` is certainly ahead of the cluster time, or behind it if negative.
   Duration measure_error(Time now, uint64_t wall_clock) const;
@@ -49,6 +49,9 @@ struct ClusterClock {
   // An estimate of the lowest leading_offset among the nodes, but at most of the median. So it does not step
   // when the nodes begin to follow one fast clock.
   Duration trailing_offset = Duration::min();
+  // A node is silent, or follows a clock behind the estimate. If it has rebooted with a slow clock and hears
+  // a bare majority, only the messages of other nodes advance its stamps.
+  bool may_have_late_stamps = false;
   // No clock that the node hears agrees with `offset`, so its monotonic clock may have stopped or drifted.
   bool is_contradicted = false;
   // The second highest offset among the sites, while the estimate has no bound.
@@ -78,10 +81,12 @@ class ClockGuard {
     OffsetInterval best_offset;
     // How far the node's estimate_highest_clock was ahead of its wall clock.
     Duration lead{0};
+    bool has_estimate = false;
   };
 
   Duration compute_leading_offset(Time now, bool includes_leads) const;
   Duration compute_trailing_offset(Time now, const OffsetInterval& median) const;
+  bool may_have_late_stamps(Time now) const;
   // Returns the median of `get_offset` over the recent samples of each site that has an active node.
   std::vector<OffsetInterval> list_site_offsets(Time now, OffsetInterval (*get_offset)(const Sample&)) const;
   // True if a recent sample is within kMaxClockError of `offset`.

@@ -24,7 +24,7 @@ class FeedClock {
  public:
   static constexpr size_t kMaxStepCount = 32;
 
-  // `trailing_clock` is ClusterClock::get_trailing_clock at `now`. Call it whenever that may have stepped.
+  // `trailing_clock` is a time that all stamps have reached at `now`, or 0. Call it whenever that may step.
   void record_trailing_clock(Time now, uint64_t trailing_clock);
   // `applied_clock` is the lowest ReplicaStatus::applied_clock of the node, or 0. After a corrected jump of
   // most clocks, the stamps continue from there.

@@ -18,6 +18,12 @@ using std::chrono::milliseconds;
 constexpr Duration kAcknowledgementTimeout = milliseconds(350);
 constexpr size_t kMaxQueuedLoadReportCount = size_t{4} * kMaxNodeCount;
 
+// Returns 0 if `clock` has no trailing clock.
+uint64_t get_feed_time(const ClusterClock& clock, Time now) {
+  const Duration margin = clock.may_have_late_stamps ? kMaxClockError : Duration(0);
+  return std::max(Duration(clock.get_trailing_clock(now)) - margin, Duration(0)).count();
+}
+
 }  // namespace
 
 PeerExchange::PeerExchange(PeerListener& listener, const ServerLimits& limits, std::string witness_name)
@@ -131,7 +137,7 @@ bool PeerExchange::is_time_unknown() const {
 FeedClockReading PeerExchange::read_feed_clock() {
   const std::lock_guard lock(sessions_mutex_);
   const Time now = read_monotonic_clock();
-  return feed_clock_.read_clock(now, cluster_clock_.get_trailing_clock(now));
+  return feed_clock_.read_clock(now, get_feed_time(cluster_clock_, now));
 }
 
 void PeerExchange::set_applied_clock(uint64_t applied_clock) {
@@ -233,7 +239,7 @@ void PeerExchange::update_links(std::span<const LinkState> links, const ClusterC
 void PeerExchange::record_clock(const ClusterClock& clock) {
   cluster_clock_ = clock;
   const Time now = read_monotonic_clock();
-  feed_clock_.record_trailing_clock(now, clock.get_trailing_clock(now));
+  feed_clock_.record_trailing_clock(now, get_feed_time(clock, now));
   const uint64_t wall_clock = get_wall_clock();
   const bool is_bounded = clock.is_reading_bounded(now, clock.correct_reading(now, wall_clock));
   if (std::exchange(is_time_unknown_, !is_bounded) == is_bounded)

@@ -1,0 +1,13 @@
+# Bug 411: a feed without a cursor skips the commits of a rebooted node with a slow clock
+
+**Found by** a tester (a model) of the clients.
+
+**Symptom.** A node rebooted with a clock 30 s behind, and was cut from two sites. Three of five feeds lacked a commit of its shard that began after their call.
+
+**Cause.** That node cannot tell its slow clock from two fast ones, so only the messages of other nodes advance its stamps. They trailed by about 0.2 s, but the other nodes reported the true time as one that all stamps had reached.
+
+**Fix.** A node reports a time 1 s earlier while any active node is silent, or follows a clock behind its estimate. The late node's own time is no alternative, because it is wrong by any amount, and some nodes do not hear it.
+
+**Tests.** `ClockGuardTest.SilentNodeOrOneThatFollowsASlowClockMayHaveLateStamps` and `test_starts_a_second_early_while_a_node_is_silent`.
+
+**Cost.** While a node is down or cut off, such a feed repeats the last second. The margin is measured, not proved: stamps that trail by over 1 s would still be skipped.
