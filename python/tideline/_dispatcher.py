@@ -29,6 +29,7 @@ _MAX_BATCH_BYTES = 1 << 20
 # The limit of a node.
 _MAX_BATCH_REQUEST_COUNT = 65_536
 _MIN_EXPIRY_INTERVAL = 0.02
+_QUEUE_SCAN_DELAY = 0.05
 _EXHAUSTED_BUDGET_MESSAGE = "the cluster is overloaded, and resend_budget is used up"
 _LATE_RESEND_MESSAGE = "the cluster is overloaded, and a resend could not be confirmed before the timeout"
 _EXECUTED_OUTCOMES = (proto.COMMITTED, proto.REJECTED)
@@ -47,7 +48,7 @@ class Dispatcher:
         self._feed_readers: set[weakref.ref[FeedReader]] = set()
         self._active_requests: set[Request] = set()
         self._queued_requests: OrderedDict[Request, None] = OrderedDict()
-        self._is_send_scheduled = False
+        self._is_send_scheduled = self._is_queue_scan_scheduled = False
         self._last_tag = 0
         # Among all final answers. Later writes are stamped above it.
         self._highest_token = b""
@@ -201,18 +202,25 @@ class Dispatcher:
             self._is_send_scheduled = True
             asyncio.get_running_loop().call_soon(self.send_queued_requests)
 
-    def _end_late_queued_requests(self, refused: Request, now: float) -> None:
+    def _schedule_queue_scan(self, refused: Request) -> None:
+        """A scan can visit the whole queue, so the refusals of one interval share it."""
+        if not self._is_queue_scan_scheduled:
+            self._is_queue_scan_scheduled = True
+            refusal = refused.abort_reason, refused.cause, refused.retry_after
+            asyncio.get_running_loop().call_later(_QUEUE_SCAN_DELAY, self._end_late_queued_requests, refusal)
+
+    def _end_late_queued_requests(self, refusal: tuple[AbortReason, Cause, float]) -> None:
         """A node that reads more slowly than requests arrive cannot refuse the surplus, which waits here."""
+        self._is_queue_scan_scheduled = False
         candidates = (
             request
             for request in self._queued_requests
             if request.counts.abort_count == request.counts.send_count
             and request.submission.kind is not RequestKind.PIN_RENEWAL
         )
-        is_late = partial(self._resend_pacer.check_queue_lateness, now=now)
+        is_late = partial(self._resend_pacer.check_queue_lateness, now=time.monotonic())
         for request in list(itertools.takewhile(is_late, candidates)):
-            request.abort_reason, request.cause = refused.abort_reason, refused.cause
-            request.retry_after = refused.retry_after
+            request.abort_reason, request.cause, request.retry_after = refusal
             self._end_unsettled(request, "the cluster is overloaded, and the node reads requests too slowly")
 
     def _queue_paced_requests(self) -> None:
@@ -314,7 +322,7 @@ class Dispatcher:
             counts.refusal_count += 1
             now = time.monotonic()
             self._resend_pacer.record_refusal(len(self._queued_requests), len(self._active_requests), now)
-            self._end_late_queued_requests(request, now)
+            self._schedule_queue_scan(request)
             # A request that may have taken effect is always resent, because only that settles it.
             needs_budget = request.submission.allow_resend and counts.abort_count == counts.send_count
             # A pin would expire behind a backlog.

@@ -5,6 +5,7 @@ import asyncio
 from fake_node import FakeNode
 
 from tideline import Aborted, AsyncClient, Cause, ClientOptions, Transaction, _budget
+from tideline._dispatcher import Dispatcher
 from tideline._stream import Stream
 from tideline.v1 import tideline_pb2 as proto
 
@@ -35,3 +36,22 @@ def test_overload_ends_requests_that_wait_for_the_stream(monkeypatch) -> None:
 
     with FakeNode([]) as node:
         asyncio.run(run_overload(node))
+
+
+def test_refusals_of_one_batch_share_a_scan_of_the_queue(monkeypatch) -> None:
+    scans = []
+    monkeypatch.setattr(Dispatcher, "_end_late_queued_requests", lambda *arguments: scans.append(arguments))
+
+    async def refuse_requests(node: FakeNode) -> None:
+        async with AsyncClient(node.address, ClientOptions(timeout=600, failover_timeout=600)) as client:
+            calls = [asyncio.create_task(client.execute(WRITE)) for _ in range(100)]
+            while len(node.sends) < len(calls):
+                await asyncio.sleep(0.01)
+            batch = proto.AnswerBatch(answers=[dict(tag=send.tag, **REFUSAL) for send in node.sends])
+            client._dispatcher.handle_answers(client._dispatcher._endpoints.current, batch)
+            while not scans:
+                await asyncio.sleep(0.01)
+            assert len(scans) == 1
+
+    with FakeNode([]) as node:
+        asyncio.run(refuse_requests(node))
