@@ -19,4 +19,9 @@ no transaction while the pool was full. The guarantee now covers an estimate of 
 
 **Cost.** With 512 MiB, storage has 144 instead of 208 MiB. The node that takes over still refuses about 6% of the sends as `write_memory`, for as long as the outage lasts.
 
+**It returned on shared cores.** A later run of the script (by a model) peaked at 504 to 528 MiB. The guess was a new queue, but a sampling profile found 181 MiB live, less than before. About 140 were free or partly used pages of mimalloc,
+which delayed their release by 500 ms, and indefinitely on idle store threads. The commits in between were not bisected. Every budget under 1 GiB now releases them at once, as those under 512 MiB did.
+At load averages of 300 to 430, the script then peaked at 462, 457 and 448 MiB, against 523 between the first two runs. Budgets of 1,024 and 1,100 MiB, which keep their delays, reached 784 and 834.
+Server CPU per transaction rose from 37.1 to 39.0 and 41.2 µs. `ProcessAllocatorTest.BudgetUnderOneGibibyteReturnsTheMemoryOfABurstAtOnce` kept all of a burst of 64 MiB before.
+
 **A test that was wrong.** The changed timing failed one seed of `TopologyChangeTest`, which removed an arbiter while a copy of its shard had a restored disk. `remove-node` waits until the node has no vote, and the test now does too.

@@ -17,7 +17,7 @@ mimalloc 2.0.9 doubles them to align them. From 4 GiB, the `HugePageHeap` serves
 | Before | 613; 649 | Reserved; shared |
 | A heap for chunks, and no epochs cached for the absent follower | 599 | Shared, with 2.2 million refusals |
 | The same for 22 s, with mimalloc's delay never extended (not kept) | 540 | Shared |
-| The same for 22 s, with immediate decommits (not kept: 30.7 instead of 27.6 µs of CPU) | 505 | Shared |
+| The same for 22 s, with immediate decommits (30.7 instead of 27.6 µs of CPU; adopted only when the bug returned) | 505 | Shared |
 | **Instead, storage gets 144 instead of 208 MiB**, for 22 s | 473 | Reserved |
 | **And half as many sends in flight** | 446 | Reserved |
 

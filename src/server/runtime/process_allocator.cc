@@ -85,8 +85,9 @@ void free_aligned_memory(void* block) {
 // takes about 100 MB, which a small budget lacks. With any delay, a thread that falls idle keeps it
 // indefinitely.
 int get_decommit_delay_ms(uint64_t memory_budget_bytes) {
-  if (memory_budget_bytes < uint64_t{512} << 20) return 0;
-  return memory_budget_bytes <= uint64_t{1} << 30 ? 500 : 30'000;
+  constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+  if (memory_budget_bytes < kGibibyte) return 0;
+  return memory_budget_bytes == kGibibyte ? 500 : 30'000;
 }
 
 }  // namespace
