@@ -13,8 +13,8 @@ function(add_python_test name)
                                                          ENVIRONMENT "${environment}")
 endfunction()
 
-foreach(suite IN ITEMS cluster_id commands documentation erasure_under_faults expressions failover grants
-                       import ipv6 python_library recipes request_ids resends retention reused_ids snapshots
-                       tutorial)
+foreach(suite IN ITEMS cluster_id commands documentation erasure_under_faults expressions failover
+                       front_end_fairness grants import ipv6 python_library recipes request_ids resends
+                       retention reused_ids snapshots tutorial)
   add_python_test(${suite} test_${suite}.py)
 endforeach()
