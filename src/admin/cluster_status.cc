@@ -142,6 +142,9 @@ void list_replica_problems(const NodeReport& node, const std::vector<ShardReport
       shards_by_problem["has another history than another copy of"].push_back(replica.shard());
     } else if (replica.is_recovering() || replica.is_receiving_snapshot()) {
       shards_by_problem["is recovering"].push_back(replica.shard());
+    } else if (replica.is_unverified() && replica.impairment() == v1::ReplicaStatus::LOG_STALLED) {
+      shards_by_problem["has a disk that completes no write, and has lost its vote on"].push_back(
+          replica.shard());
     } else if (replica.is_unverified()) {
       shards_by_problem["waits for both other copies to admit it to"].push_back(replica.shard());
     } else if (replica.shard() < shards.size() && shards[replica.shard()].is_behind(replica)) {

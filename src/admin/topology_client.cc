@@ -22,6 +22,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMovePollInterval = std::chrono::milliseconds(250);
 constexpr Duration kReadTimeout = std::chrono::seconds(2);
+// A command polls about ten times, and would otherwise wait kReadTimeout for a paused node each time.
+constexpr Duration kSilentNodeDelay = std::chrono::seconds(10);
 // After this long, another node is asked to make a change.
 constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 // Several times what connected nodes need to pass on a version. One that is cut off gets it when it returns.
@@ -50,6 +52,8 @@ absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc:
       call_method(channel, &v1::TopologyAdmin::Stub::GetTopology, request, response, timeout);
   if (status.error_code() == grpc::PERMISSION_DENIED)
     return absl::PermissionDeniedError(status.error_message());
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED)
+    return absl::DeadlineExceededError(describe_failure(status));
   if (!status.ok()) return absl::UnavailableError(describe_failure(status));
   return TopologyReport{response.cluster_id(),
                         response.version(),
@@ -267,6 +271,8 @@ bool TopologyClient::finalize_upgrade(Duration timeout) {
 void TopologyClient::wait_for_outdated_readers(Duration timeout) {
   for (const Time deadline = read_monotonic_clock() + timeout;;
        std::this_thread::sleep_for(kMovePollInterval)) {
+    // Any node may be the only one with such a reader.
+    retry_times_.clear();
     const std::map<std::string, TopologyReport> reports = poll_nodes();
     const auto entry = std::ranges::find_if(
         reports, [](const auto& report) { return !report.second.outdated_reader_address.empty(); });
@@ -302,6 +308,9 @@ std::map<std::string, TopologyReport> TopologyClient::poll_nodes() {
       if (node.is_active()) addresses.insert(find_address(node));
     }
   }
+  const Time start_time = read_monotonic_clock();
+  std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= start_time; });
+  std::erase_if(addresses, [&](const std::string& address) { return retry_times_.contains(address); });
   const uint64_t min_version = topology_ ? topology_->version + 1 : 0;
   std::map<std::string, std::future<absl::StatusOr<TopologyReport>>> futures;
   for (const std::string& address : addresses) {
@@ -316,6 +325,7 @@ std::map<std::string, TopologyReport> TopologyClient::poll_nodes() {
     if (!report.ok()) {
       last_error_ = fmt::format("{}: {}", address, std::string(report.status().message()));
       if (absl::IsPermissionDenied(report.status())) denial_ = last_error_;
+      if (absl::IsDeadlineExceeded(report.status())) retry_times_[address] = start_time + kSilentNodeDelay;
     } else if (report->cluster_id != config_.cluster_id) {
       last_error_ =
           fmt::format("{} belongs to cluster {}, not {}", address, report->cluster_id, config_.cluster_id);
@@ -327,6 +337,7 @@ std::map<std::string, TopologyReport> TopologyClient::poll_nodes() {
       reports[address] = *report;
     }
   }
+  if (reports.empty()) retry_times_.clear();
   return reports;
 }
 

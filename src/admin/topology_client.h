@@ -37,7 +37,8 @@ struct TopologyReport {
   bool requires_grants = false;
 };
 
-// Fails with kPermissionDenied if the node refuses the caller, and otherwise with kUnavailable.
+// Fails with kPermissionDenied if the node refuses the caller, with kDeadlineExceeded if it is silent, and
+// otherwise with kUnavailable.
 absl::StatusOr<TopologyReport> fetch_topology_report(const std::shared_ptr<grpc::Channel>& channel,
                                                      uint64_t min_version, Duration timeout);
 
@@ -102,7 +103,8 @@ class TopologyClient {
   void wait_for_topology(Duration timeout, const std::function<void()>& on_poll,
                          const std::function<std::string(const Topology&)>& describe_wait);
   std::string find_address(const Topology::Node& node) const;
-  // Asks all known nodes, and updates topology_. Returns the reports of those that answer, by address.
+  // Asks all known nodes, except those that were silent just before, and updates topology_. Returns the
+  // reports of those that answer, by address.
   std::map<std::string, TopologyReport> poll_nodes();
   // `excluded_node` does not run the change. Returns the topology that has confirmed it.
   Topology change_topology(v1::ChangeTopologyRequest request, Time deadline,
@@ -118,6 +120,8 @@ class TopologyClient {
   // Why the last node that failed to answer did so.
   std::string last_error_;
   std::string denial_;
+  // By address, when a node that has not answered in time is asked again, unless no other one answers.
+  std::map<std::string, Time> retry_times_;
 };
 
 // Returns `config` with the topology of the running cluster applied, or unchanged if no node answers.

@@ -139,7 +139,7 @@ void add_split_command(CLI::App& app) {
   subjects.add_flag("--all", flags->splits_all, "Halve every shard");
   subjects.add_option("--partition", flags->partition, "Give this partition a shard of its own");
   flags->connection.add_cluster_options(command);
-  add_duration_option(command, "--timeout", flags->timeout, "How long to wait for each split");
+  add_duration_option(command, "--timeout", flags->timeout, "How long to wait for each step of a split");
   command.callback([=] { run_split_shard(*flags); });
 }
 

@@ -129,8 +129,16 @@ void DataDirectory::check_contents() {
 }
 
 void DataDirectory::check_node_identity(const NodeIdentity& stored) const {
-  if (const std::string difference = stored.describe_difference(owner_.identity.node); !difference.empty())
-    throw_refusal(difference);
+  const NodeIdentity& expected = owner_.identity.node;
+  const std::string difference = stored.describe_difference(expected);
+  if (difference.empty()) return;
+  // A topology of version 0 is derived from the cluster file, because the directory has no intact one.
+  const bool lacks_topology = topology_.version == 0 && stored.cluster_id == expected.cluster_id &&
+                              stored.node_name == expected.node_name;
+  throw_refusal(difference + (lacks_topology
+                                  ? " than the cluster file has, and has no intact file `topology`. If "
+                                    "nodes were added or removed, copy that file from another node"
+                                  : ""));
 }
 
 void DataDirectory::check_subdirectories() const {

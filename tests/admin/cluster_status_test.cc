@@ -26,6 +26,18 @@ TEST(ClusterStatus, NamesTheCausesOfAWaitForDisks) {
   EXPECT_THAT(problems, Contains(HasSubstr("node b has another history")));
 }
 
+TEST(ClusterStatus, NamesAHungDiskAsTheCauseOfALostVote) {
+  v1::NodeStatus status;
+  status.set_state(v1::NodeStatus::SERVING);
+  status.add_shards();
+  v1::ReplicaStatus& replica = *status.add_replicas();
+  replica.set_is_unverified(true);
+  replica.set_impairment(v1::ReplicaStatus::LOG_STALLED);
+  const auto problems = merge_node_reports({{.name = "a", .status = status}}, nullptr).list_problems();
+  EXPECT_THAT(problems, Contains(HasSubstr("node a has a disk that completes no write")));
+  EXPECT_THAT(problems, testing::Not(Contains(HasSubstr("waits for both other copies"))));
+}
+
 TEST(ClusterStatus, NamesTheUnreachableVotersOfTheLatestMembership) {
   std::vector<NodeReport> nodes{{.name = "b"}, {.name = "d"}, {.name = "e"}};
   for (const std::string name : {"c", "a"}) {

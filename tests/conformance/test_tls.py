@@ -1,5 +1,6 @@
 """Mutual TLS with the certificates of a real cluster."""
 
+import os
 import shutil
 import subprocess
 import time
@@ -138,6 +139,23 @@ def test_running_client_opens_no_connection_until_a_malformed_revocation_is_corr
     authority_path.with_suffix(".new").write_text(valid_text)
     authority_path.with_suffix(".new").replace(authority_path)
     assert call.wait_for_result().outcome == "committed"
+
+
+@pytest.mark.libraries("java")
+def test_request_times_out_while_a_connection_is_being_prepared(client, start_node, authority):
+    [node] = start_nodes(start_node, authority, "tokyo")
+    node.stop_server()
+    client.connect(node, tls=make_tls_options(authority), timeout_ms=2000)
+    # Reading a FIFO blocks, which stands for the JVM's slow first use of TLS.
+    fifo_path = authority.get_path("fifo")
+    os.mkfifo(fifo_path)
+    descriptor = os.open(fifo_path, os.O_RDWR)
+    fifo_path.replace(authority.get_path("ca.crt"))
+    try:
+        assert client.submit(DEPOSIT).wait_for_result().outcome == "aborted"
+    finally:
+        authority.get_path("ca.crt").unlink()
+        os.close(descriptor)
 
 
 def test_running_client_reads_its_renewed_certificate(client, start_node, authority, tmp_path):

@@ -359,6 +359,37 @@ TEST_F(TopologyTest, NodeThatWasRebuiltWithoutPeersServesOnlyOnceItKnowsTheIncar
   EXPECT_EQ(describe_cluster(1).incarnation(), incarnation);
 }
 
+class SilentTopologyService final : public v1::TopologyAdmin::Service {
+ public:
+  grpc::Status GetTopology(grpc::ServerContext* /*context*/, const v1::GetTopologyRequest* /*request*/,
+                           v1::TopologyResponse* /*response*/) override {
+    ++call_count;
+    return {grpc::DEADLINE_EXCEEDED, ""};
+  }
+
+  std::atomic<int> call_count = 0;
+};
+
+TEST_F(TopologyTest, SilentNodeIsAskedAgainOnlyLaterOrIfNoOtherAnswers) {
+  cluster_.start_all_nodes();
+  SilentTopologyService service;
+  int port = 0;
+  const auto server = grpc::ServerBuilder()
+                          .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+                          .RegisterService(&service)
+                          .BuildAndStart();
+  TopologyClient client(
+      {cluster_.get_config().nodes[0].client.advertised.to_string(), "127.0.0.1:" + std::to_string(port)},
+      make_admin_credentials({}, ""));
+  client.fetch_topology();
+  const int call_count = service.call_count;
+  client.find_topology();
+  EXPECT_EQ(service.call_count, call_count);
+  cluster_.stop_all_nodes();
+  for (int index = 0; index < 2; ++index) client.find_topology();
+  EXPECT_GT(service.call_count, call_count);
+}
+
 TEST_F(TopologyTest, ReloadAppliesTheNewAddressesOfAPeer) {
   cluster_.start_all_nodes();
   cluster_.stop_node(0);

@@ -81,6 +81,7 @@ TEST_F(DataDirectoryTest, RefusesAnotherNode) {
 TEST_F(DataDirectoryTest, RefusesOtherRoutes) {
   node_.topology.routes.push_back({"a/", {0}});
   EXPECT_THAT(get_open_error(), HasSubstr("different nodes, shards, placement or routes"));
+  EXPECT_THAT(get_open_error(), HasSubstr("has no intact file `topology`"));
 }
 
 TEST_F(DataDirectoryTest, RefusesAnUnknownFormatVersionAndKeepsTheData) {

@@ -80,7 +80,7 @@ final class NodeStream implements Connection {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     isClosed = true;
     if (channel != null)
       channel.shutdownNow();
@@ -94,7 +94,7 @@ final class NodeStream implements Connection {
         .build();
   }
 
-  /** This blocks, so it is the only method that does not run on the client's event loop. */
+  /** This and buildChannel block, so they are the only methods that do not run on the client's event loop. */
   private void resolveName() {
     InetSocketAddress name = Endpoint.parseName(endpoint.name);
     try {
@@ -105,16 +105,36 @@ final class NodeStream implements Connection {
     }
   }
 
-  private void openChannel(List<InetAddress> addresses) throws IOException {
+  private void openChannel(List<InetAddress> addresses) throws UnknownHostException {
     client.dispatcher.endpointSet.assignAddresses(endpoint, addresses);
     if (endpoint.address == null)
       throw new UnknownHostException("the host has fewer addresses than before");
-    // Only the dispatcher resends, so that its count of sends is exact.
-    channel = client.makeChannelBuilder(endpoint.name, endpoint.address)
-                  .maxInboundMessageSize(MAX_RESPONSE_BYTES)
-                  .disableRetry()
-                  .executor(client.eventLoop)
-                  .build();
+    InetAddress address = endpoint.address;
+    Client.createThread(() -> buildChannel(address)).start();
+  }
+
+  /** It reads the TLS files, and its first call loads the classes of gRPC and TLS, which can take seconds. */
+  private void buildChannel(InetAddress address) {
+    try {
+      // Only the dispatcher resends, so that its count of sends is exact.
+      setChannel(client.makeChannelBuilder(endpoint.name, address)
+                     .maxInboundMessageSize(MAX_RESPONSE_BYTES)
+                     .disableRetry()
+                     .executor(client.eventLoop)
+                     .build());
+      client.eventLoop.execute(() -> reportEvent(this::startCalls));
+    } catch (IOException | RuntimeException | LinkageError exception) {
+      client.eventLoop.execute(() -> reportEnd(Status.UNAVAILABLE.withCause(exception)));
+    }
+  }
+
+  private synchronized void setChannel(ManagedChannel newChannel) {
+    channel = newChannel;
+    if (isClosed)
+      channel.shutdownNow();
+  }
+
+  private void startCalls() {
     // The stream starts first, so Describe can use another connection only if the stream has ended.
     startStream();
     startDescribe();
