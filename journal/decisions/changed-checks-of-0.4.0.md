@@ -149,3 +149,8 @@ This reader, a model, had written none of these changes. A verdict comes from re
 | Z4, an export with the feed | **The sentence is weaker, and the product is the same.** The pages on retention and on grants of 0.3.0 stated both exceptions. |
 | Issue 61 as a limit | **Right, and no fix.** The manual of 0.3.0 already said that such copies are no backup. Its script still shows the fault. |
 | Expected failures of scripts | **Tightened.** A script that passes is run again, and three passes fail the suite. A stub that always passes was seen to fail it. A run without a verdict is still skipped. |
+| The memory tests and the promise check, with 8 MiB again (`a49eb8d8`) | **Stricter.** Every test that 0.3.0 had uses its original sizes, and bug 58 is an expected failure again. Its script showed the fault in three of three runs, within 13 of its 120 s, on a saturated machine. The deleted test of the refusal checked a limit that is gone. |
+| `AppendsAtAllSitesCommitUpToTheLimitOfTheBudget` | **Unchanged in size, and below the limits.** It keeps 4 MiB of puts, where 8 are allowed again, because the full size can show bug 58. |
+| `FullLimitMemoryTest` | **Deleted.** The same load now runs under half the budget. No test covers 512 MiB, which is the workaround of bug 58. |
+| The feed's start after a corrected jump (`e304c125`) | **Stricter.** It keeps both assertions, and adds feeds that span the jump. It waits for another value of the node's time, because that now includes the stamps' lead. |
+| The expected failures of bugs 352 and 215 | **Stricter.** Their cases now assert the right answer, and the remainder of 215 has a new one. |
