@@ -336,6 +336,7 @@ class DiskNodeStorage final : public NodeStorage {
               });
               return byte_count;
             },
+        .list_archived_indexes = [this] { return replica_exporter_.get_archiver_positions().list_indexes(); },
         .worker_count = config_.worker_count,
         .wake_worker = [this](uint16_t index) { wake_worker(index); },
         .request_checkpoint =
@@ -438,13 +439,14 @@ class DiskNodeStorage final : public NodeStorage {
   StoreContext context_;
   CheckpointScheduler& scheduler_ = context_.checkpoint_scheduler;
   StoreSet stores_;
+  // It outlives the log, whose threads read its positions, also if the constructor throws.
+  ReplicaExporter replica_exporter_{context_, stores_, log_};
   std::unique_ptr<NodeLog> log_;
   std::deque<WorkerLog> worker_logs_;
   LogSequence recovered_sequence_ = 0;
   SiteWaiver waiver_;
   ThreadPool record_pool_;
   std::unique_ptr<Scrubber> scrubber_;
-  ReplicaExporter replica_exporter_{context_, stores_, log_};
   ReplicaManager replicas_{{config_, directory_, context_, stores_, log_, worker_logs_, replica_exporter_,
                             [this](uint16_t index) { wake_worker(index); }}};
   std::jthread timer_thread_;

@@ -281,6 +281,70 @@ TEST_F(ArchiverPurgeTest, APurgeForgetsAnArchiverThatDoesNotReturn) {
   EXPECT_THAT(get_positions().list_indexes(), IsEmpty());
 }
 
+// The log's index has memory for 42,000 epochs, which fill less than half of the retention.
+class SmallEpochTest : public ArchiverPurgeTest {
+ protected:
+  static constexpr int kEpochCount = 80'000;
+
+  SmallEpochTest() {
+    node_.config.options.memory_budget_bytes = 32 * kMebibyte;
+    pause_archiver();
+  }
+
+  void reopen_with_paused_archiver() {
+    node_.reopen();
+    get_positions().record_index(kFirstArchive, 1);
+  }
+
+  void write_small_epochs() {
+    for (int count = kEpochCount - 1; count >= 0; --count) {
+      node_.append_epoch(0, ++last_index_, 1, std::string(40, 'x'));
+      if (count % 2000 == 0) node_.sync_log();
+      if (count % 20'000 == 0) node_.save_checkpoint(last_index_);
+    }
+    wait_until([&] { return node_.get_statistic("log_memory_bytes") < kEpochCount * 16 * 0.75; });
+  }
+
+  size_t count_readable_epochs(EpochIndex first_index) {
+    EpochIndex index = first_index;
+    for (std::vector<Epoch> epochs; !(epochs = node_.read_log(0, index, kMebibyte)).empty();)
+      index = epochs.back().index + 1;
+    return index - first_index;
+  }
+};
+
+TEST_F(SmallEpochTest, AbsentArchiverGetsTheRetentionAndNoMore) {
+  node_.config.options.log_retention_bytes = 8 * kMebibyte;
+  reopen_with_paused_archiver();
+  write_small_epochs();
+  EXPECT_EQ(count_readable_epochs(2), last_index_ - 1);
+  write_small_epochs();
+  write_small_epochs();
+  wait_for_removal();
+}
+
+TEST_F(SmallEpochTest, FilesAreRemovedOnceTheArchiveHasThem) {
+  write_small_epochs();
+  EXPECT_FALSE(list_catch_up_files().empty());
+  get_positions().record_index(kFirstArchive, last_index_);
+  wait_for_removal();
+}
+
+TEST_F(SmallEpochTest, PurgeKeepsTheFilesUntilTheArchiverReturns) {
+  write_small_epochs();
+  EXPECT_FALSE(list_catch_up_files().empty());
+  expect_purge_to_wait();
+}
+
+TEST_F(SmallEpochTest, PurgeRemovesTheFilesOfAnArchiverThatDoesNotReturn) {
+  node_.config.options.snapshot_timeout = std::chrono::milliseconds(40);
+  reopen_with_paused_archiver();
+  write_small_epochs();
+  EXPECT_FALSE(list_catch_up_files().empty());
+  purge_shard();
+  EXPECT_FALSE(has_payload_in_log(make_payload(0, 2)));
+}
+
 TEST_F(CatchUpLogTest, AStoreThatIsRebuiltFromPurgedEpochsIsPurgedFromTheLogAgain) {
   write_epochs(1);
   purge_shard();

@@ -14,6 +14,18 @@ namespace {
 constexpr size_t kFrameBodyBytes = size_t{256} << 10;
 constexpr size_t kSegmentWindowBytes = size_t{256} << 10;
 
+// Returns the first epoch from `first_index` on with which an archive continues `shard`, or UINT64_MAX.
+EpochIndex find_unarchived_index(const ArchiverPositions::Indexes& archived_indexes, ShardId shard,
+                                 EpochIndex first_index) {
+  EpochIndex min_index = UINT64_MAX;
+  for (auto entry = archived_indexes.lower_bound({shard, 0});
+       entry != archived_indexes.end() && entry->first.shard == shard; ++entry) {
+    const EpochIndex index = entry->second == 0 ? first_index : entry->second + 1;
+    if (index >= first_index) min_index = std::min(min_index, index);
+  }
+  return min_index;
+}
+
 }  // namespace
 
 EpochIndex CatchUpLog::Demand::find_leased_index(EpochIndex min_index) const {
@@ -75,6 +87,13 @@ bool CatchUpLog::has_purged_epochs() const {
   });
 }
 
+bool CatchUpLog::has_purged_epoch(ShardId shard, EpochIndex index) const {
+  const std::map<ShardId, CatchUpFiles::Extent> extents = files_.list_extents();
+  const std::lock_guard lock(demand_mutex_);
+  return extents.contains(shard) && demands_.contains(shard) && extents.at(shard).first_index <= index &&
+         index <= demands_.at(shard).purged_index;
+}
+
 std::map<ShardId, CatchUpLog::ReadableRange> CatchUpLog::list_readable_ranges(
     const std::map<ShardId, CatchUpFiles::Extent>& extents) const {
   const std::lock_guard lock(index_mutex_);
@@ -103,6 +122,8 @@ CatchUpLog::NeededIndexes CatchUpLog::remove_unneeded_files(const Limits& limits
   const std::map<ShardId, CatchUpFiles::Extent> extents = files_.list_extents();
   std::map<ShardId, Demand> demands = list_demands();
   const std::map<ShardId, ReadableRange> ranges = list_readable_ranges(extents);
+  const bool has_archive_space =
+      files_.get_total_bytes() < std::min(limits.archive_bytes, limits.awaiting_bytes);
   NeededIndexes needed_indexes;
   for (const auto& [shard, range] : ranges) {
     const auto extent = extents.find(shard);
@@ -112,8 +133,13 @@ CatchUpLog::NeededIndexes CatchUpLog::remove_unneeded_files(const Limits& limits
         demand.copy_index >= range.first_index && limits.awaiting_bytes > 0 &&
         (has_files ? extent->second.first_index : demand.copy_index) > demand.purged_index &&
         (!has_files || extent->second.byte_count <= limits.get_snapshot_bytes(shard));
+    const EpochIndex archive_index = find_unarchived_index(limits.archived_indexes, shard, range.first_index);
+    const bool serves_archive =
+        has_archive_space && (!limits.removes_purged_epochs ||
+                              (has_files ? extent->second.first_index : archive_index) > demand.purged_index);
     const EpochIndex index =
-        std::min(demand.find_leased_index(range.first_index), serves_copy ? demand.copy_index : UINT64_MAX);
+        std::min({demand.find_leased_index(range.first_index), serves_copy ? demand.copy_index : UINT64_MAX,
+                  serves_archive ? archive_index : UINT64_MAX});
     if (index <= range.checkpoint_index && limits.leased_bytes > 0) needed_indexes[shard] = index;
   }
   bool has_removed_file = false;

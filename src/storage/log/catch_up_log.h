@@ -1,5 +1,6 @@
 // Decides which epochs outlive their log segments, and moves them to CatchUpFiles. They are needed by a
-// reader that has recently asked for earlier ones, or by a copy that is absent.
+// reader that has recently asked for earlier ones, by a copy that is absent, or by an archive that is within
+// the log's retention.
 //
 // Methods are thread-safe. Those that use the disk throw StorageError.
 #pragma once
@@ -7,6 +8,7 @@
 #include <chrono>
 #include <functional>
 
+#include "storage/archiver_positions.h"
 #include "storage/log/catch_up_files.h"
 #include "storage/log/log_index.h"
 
@@ -24,6 +26,11 @@ class CatchUpLog {
     uint64_t awaiting_bytes = 0;
     // Returns the size of a snapshot of `shard`. An absent copy is better served by that than by more epochs.
     std::function<uint64_t(ShardId shard)> get_snapshot_bytes;
+    // The part of the log's retention that the segments do not use. Archives get files within it.
+    uint64_t archive_bytes = 0;
+    ArchiverPositions::Indexes archived_indexes;
+    // The purge no longer waits for archivers.
+    bool removes_purged_epochs = false;
   };
 
   // `index` is guarded by `index_mutex`, which the caller of a method does not hold.
@@ -37,10 +44,12 @@ class CatchUpLog {
 
   // Returns the copy index of each shard of which a copy lacks a checkpointed epoch that this log still has.
   NeededIndexes list_lagging_copies() const;
-  // From now on, only leases keep the epochs that the log has at present.
+  // From now on, absent copies do not keep the epochs that the log has at present.
   void start_purge();
   // True while a file has one of those epochs.
   bool has_purged_epochs() const;
+  // True if epoch `index` is one of those, and the files of `shard` begin at or before it.
+  bool has_purged_epoch(ShardId shard, EpochIndex index) const;
 
   // Removes the files that are not needed or exceed `limits`.
   NeededIndexes remove_unneeded_files(const Limits& limits);

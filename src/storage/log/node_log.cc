@@ -309,6 +309,7 @@ void NodeLog::start_purge() {
 }
 
 bool NodeLog::is_epoch_before_purge(ShardId shard, EpochIndex index) const {
+  if (catch_up_log_->has_purged_epoch(shard, index)) return true;
   const std::lock_guard lock(index_mutex_);
   const auto log = index_.shards.find(shard);
   const EpochLocation* location = log != index_.shards.end() ? log->second.find_location(index) : nullptr;
@@ -334,7 +335,15 @@ bool NodeLog::finish_purge() {
 }
 
 CatchUpLog::NeededIndexes NodeLog::trim_catch_up_log() {
-  CatchUpLog::Limits limits{.get_snapshot_bytes = config_.get_store_bytes};
+  CatchUpLog::Limits limits{.get_snapshot_bytes = config_.get_store_bytes,
+                            .archived_indexes = config_.list_archived_indexes()};
+  {
+    // The index's memory can retire segments long before they fill the retention, if the epochs are small.
+    const std::lock_guard lock(index_mutex_);
+    const uint64_t used_bytes = index_.get_retained_bytes() + segment_bytes_;
+    limits.archive_bytes = config_.retention_bytes - std::min<uint64_t>(config_.retention_bytes, used_bytes);
+    limits.removes_purged_epochs = purge_ && purge_->is_removing;
+  }
   if (config_.can_retain_epochs()) {
     limits.awaiting_bytes = config_.get_spare_bytes();
     limits.leased_bytes = limits.awaiting_bytes + kCatchUpRetentionFactor * config_.retention_bytes;

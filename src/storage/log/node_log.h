@@ -45,6 +45,9 @@ struct NodeLogConfig {
   std::function<bool()> can_retain_epochs;
   // Returns the size of the tables of `shard`.
   std::function<uint64_t(ShardId shard)> get_store_bytes;
+  std::function<ArchiverPositions::Indexes()> list_archived_indexes = [] {
+    return ArchiverPositions::Indexes();
+  };
   uint16_t worker_count = 1;
   std::function<void(uint16_t worker_index)> wake_worker;
   // Asks for a checkpoint of `shard` if none that covers `index` has started.

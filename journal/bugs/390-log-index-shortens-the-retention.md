@@ -1,0 +1,16 @@
+# 390: The memory of the log's index caused gaps in the archive
+
+**Found by** a developer (a model), who paused the archivers for 80 s under `payments`. The archive had a gap, although each node had written a fifth of its `log_retention` of 2 GiB.
+
+**Cause.** The log's index has 16 bytes for each epoch, and 2% of the storage's memory. Beyond that, segments were recycled early. With 64 shards, a budget of 512 MiB kept about 64 MiB of log.
+Copies that lag get catch-up files instead, but an archiver got them only while it was reading.
+
+**Fix.** The epochs after each archive's last reported one also move to catch-up files, which need no index, while those and the segments stay within `log_retention` and the spare disk space.
+A purge waits for an absent archiver whose epochs are in such files, as it does for segments, and removes them after that hour. A sparse index was the alternative, but every read and the recovery use the locations.
+
+**Tests.** `SmallEpochTest.*`, all four of which fail without the archives' positions. On real nodes with 512 MiB, with the archivers paused for 60 s of 20,000 payments a second and the audit, the archive had a gap of 95 s before, and has none now.
+The files were gone 45 s after the archivers had resumed.
+
+**Cost.** A node whose index is full copies each epoch once more while its archivers are absent. After a restart it does not know their positions, and copies all epochs until one reports.
+
+**Not covered.** Files for a copy that is absent count against the same limit, so a long outage of a node can leave no room for an absent archiver.
