@@ -50,7 +50,7 @@ Three sites and one shard with a checkpoint. Frankfurt missed a deposit, all nod
 | A node with closed standard streams reuses descriptor 2 | **Fixed by reading, not run:** `main` first fills closed descriptors. |
 | `sample-config` exits with 0 if its output fails; `--fault-shard` is octal | **Fixed:** bugs [50](50-failed-output.md) and [26](26-shard-arguments.md). |
 | A persistent `EIO` on one copy of `identity` or `record` stops every start | **True by reading, and documented:** the node names the file, and `docs/formats.md` says to delete it. |
-| Transactions on three shards take 3 s after a leader's crash | **Reproduced, and open:** the slowest took 3.1 s after the crash of one remote leader, and 0.7 s after that of the other. All committed. |
+| Transactions on three shards take 3 s after a leader's crash | **Reproduced, and [later fixed](391-tails-of-failovers.md):** the slowest took 3.1 s after the crash of one remote leader, and 0.7 s after that of the other. All committed. |
 | Snapshot reads on upgraded data were hardly tested | **No defect found.** Clusters of `496d624` and `2334fa5` were killed with rows and deletes in tables and logs, and upgraded. Under transfers, all 2,700 local and fresh reads and 72 sums had the right total. |
 | Faults with TLS, and the Debian package, were hardly tested | The promise check injects its faults with TLS. The package and its unit are **open** (K67 in `../decisions/loosened-checks.md`). |
 

@@ -34,6 +34,26 @@ TEST_P(FastFailoverOfSite, ShardConfirmsAgainOneTripAroundItsSitesAfterTheTimeou
             260ms + round_trips[leader][replicas[2]] / 2 + round_trips[replicas[1]][replicas[2]] * 3 / 2);
 }
 
+// The failed shard is the decider of some attempts and a participant of others, at every step of each.
+TEST_P(FastFailoverOfSite, WritesOnThreeShardsEndSoonAfterTheFailover) {
+  const Site victim = GetParam();
+  const auto submit_write = [&](int index) {
+    const int offset = index % 4;
+    const auto origin = static_cast<Site>((victim + 1 + offset) % kSiteCount);
+    const auto third = static_cast<Site>((victim + 1 + (offset + 1 + index / 4 % 3) % 4) % kSiteCount);
+    const std::string name = fmt::format("wallet-{}", index);
+    return submit_transaction(origin,
+                              {make_add(make_key(origin, name), 1), make_add(make_key(victim, name), 1),
+                               make_add(make_key(third, name), 1)});
+  };
+  const auto sends = run_sends(600, 2ms, [&](int index) {
+    if (index == 300) get_node(victim).crash_process();
+    return submit_write(index);
+  });
+  await_answers(sends);
+  for (const SendHandle& send : sends) EXPECT_LE(send->final->latency, 1200ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(EverySite, FastFailoverOfSite,
                          testing::Values(kVirginia, kOregon, kFrankfurt, kTokyo, kSingapore));
 
