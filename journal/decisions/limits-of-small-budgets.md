@@ -34,7 +34,8 @@ A node stores the shards of about three homes, and holds three copies of their a
 
 The origin does not know the stored sizes, so it counts each key as 1 MiB, and gives homes with few keys only that much. A transaction with up to 48 keys therefore has no new limit, and costs the origin one counter.
 The libraries' assumption that 16 keys are never rejected for their sum holds again. The cost is one byte in each piece from cluster version 6 on.
-It still rejects one kind of transaction that would fit: over 16 MiB on one home, beside appends to many small values on two others.
+It still rejects one kind of transaction that would fit, and that 0.3.0 committed: large appends on one home, beside appends to many small values on the others. A tester (a model) got that at 256 MiB from 17 MiB on with five nodes,
+and from 13 MiB on with fifteen, also before `finalize-upgrade` if the origin's own home has the large values. So the upgrade step names 48 keys, not bytes. Admitting it needs a round that collects the sizes first.
 
 ## Budgets under 256 MiB
 
