@@ -17,9 +17,12 @@ std::string format_clock(uint64_t clock) {
                           absl::UTCTimeZone());
 }
 
+bool is_token_text(const std::string& text) {
+  return text.size() == 2 * sizeof(Token) && std::ranges::all_of(text, absl::ascii_isxdigit);
+}
+
 uint64_t parse_instant(const std::string& text, const TokenCodec& token_codec) {
-  if (text.size() == 2 * sizeof(Token) && std::ranges::all_of(text, absl::ascii_isxdigit))
-    return get_value_or_throw(token_codec.decode_token(absl::HexStringToBytes(text)));
+  if (is_token_text(text)) return get_value_or_throw(token_codec.decode_token(absl::HexStringToBytes(text)));
   absl::Time time;
   // RFC 3339 permits a space between the date and the time.
   if (!absl::ParseTime(absl::RFC3339_full, absl::StrReplaceAll(text, {{" ", "T"}}), &time, nullptr) ||

@@ -11,6 +11,7 @@ namespace tideline::archive {
 
 // Returns RFC 3339 in UTC, with all six decimals.
 std::string format_clock(uint64_t clock);
+bool is_token_text(const std::string& text);
 // Accepts an RFC 3339 time, or a token of `token_codec` in hexadecimal.
 uint64_t parse_instant(const std::string& text, const TokenCodec& token_codec = {"", kLegacyIncarnation});
 

@@ -2,6 +2,7 @@
 #include "archive/clock_text.h"
 #include "archive/format/base_checks.h"
 #include "archive/maintenance/access_record.h"
+#include "archive/maintenance/instant_age.h"
 #include "archive/restore/restore.h"
 #include "cli/archive_flags.h"
 #include "cli/commands.h"
@@ -54,6 +55,8 @@ void run_restore(const RestoreFlags& flags) {
   const uint64_t clock = flags.instant ? archive::parse_instant(*flags.instant, token_codec)
                          : id_clock    ? *id_clock
                                        : select_default_clock(archive, catalog);
+  if (flags.instant && !archive::is_token_text(*flags.instant))
+    archive::check_time_not_skipped(catalog.shards[0].logs, Duration(clock));
 
   if (config) {
     // Without TLS, callers have no certificates. A local cluster gets a new authority.

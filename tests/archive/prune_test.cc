@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "archive/archive_error.h"
+#include "archive/clock_text.h"
 #include "archive/format/base_checks.h"
 #include "archive/maintenance/instant_age.h"
 #include "support/temporary_directory.h"
@@ -190,6 +191,25 @@ TEST_F(PruneTest, ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod) {
   append_log(get_clock(-100h), 100h);
   prune_after(100h, 40h);
   EXPECT_THAT(archive.list_bases(0), SizeIs(3));
+}
+
+TEST_F(PruneTest, ATimeThatTheClustersClockHasSkippedIsRefused) {
+  append_log(get_clock(-1h), 1h);
+  append_log(get_clock(-24h), 1h + 5s);
+  append_log(get_clock(-24h) + 100, 2h);
+  append_log(get_clock(-24h) + 200, 4h);
+  const std::vector<LogName> logs = archive.list_logs(0);
+  EXPECT_THAT(
+      [&] { check_time_not_skipped(logs, start_time + 3h); },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(format_clock(get_clock(-24h) + 100))));
+  for (const Duration delay : std::initializer_list<Duration>{-15h, 30min, 1h, 24h, 24h + 100us, 24h + 150us})
+    EXPECT_NO_THROW(check_time_not_skipped(logs, start_time + delay));
+}
+
+TEST_F(PruneTest, NeitherAnOutageNorASlowStoreMakesATimeSkipped) {
+  append_log(get_clock(-1h), -9h);
+  append_log(get_clock(-5h), -5h);
+  EXPECT_NO_THROW(check_time_not_skipped(archive.list_logs(0), start_time + 3h));
 }
 
 TEST_F(PruneTest, ContinuesWhileTheClustersClockWaitsForRealTime) {

@@ -1,6 +1,10 @@
 #include "archive/maintenance/instant_age.h"
 
 #include <algorithm>
+#include <span>
+
+#include "archive/archive_error.h"
+#include "archive/clock_text.h"
 
 namespace tideline::archive {
 namespace {
@@ -11,6 +15,8 @@ constexpr Duration kClockTolerance = std::chrono::seconds(2);
 constexpr Duration kModificationTimeResolution = std::chrono::seconds(1);
 // An idle leader logs its clock more often, also with kMaxShardCount shards. See IdleSchedule.
 constexpr Duration kMaxEpochInterval = std::chrono::seconds(1);
+// An object of the default log interval covers less, unless the clock has jumped.
+constexpr Duration kMinJumpLength = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -32,6 +38,28 @@ std::optional<Duration> estimate_newest_time(const Catalog& catalog, uint64_t ne
     if (log != shard.logs.end()) modification_time = std::min(modification_time, log->modification_time);
   }
   return estimate_time(newest_clock, modification_time, now);
+}
+
+void check_time_not_skipped(const std::vector<LogName>& logs, Duration time) {
+  const auto log =
+      std::ranges::find_if(logs, [&](const LogName& name) { return Duration(name.resolved_clock) >= time; });
+  if (log == logs.begin() || log == logs.end() || Duration(log->resolved_clock) < time + kMinJumpLength)
+    return;
+  const LogName& previous = *std::prev(log);
+  // The store's clock may be slow.
+  const Duration store_delay =
+      std::max(Duration(previous.resolved_clock) - previous.modification_time, Duration(0));
+  uint64_t archived_clock = 0;
+  for (const LogName& name : std::span(log, logs.end())) {
+    if (is_in_future(time, name.modification_time + kModificationTimeResolution + store_delay))
+      archived_clock = std::max(archived_clock, name.resolved_clock);
+  }
+  if (archived_clock == 0) return;
+  throw_error(
+      "the cluster's clock had jumped ahead of {}, so that instant lacks transactions that were confirmed "
+      "before it. Pass a token, or {} for an instant that was archived some seconds before that time, or {} "
+      "for one before the jump",
+      format_clock(time.count()), format_clock(archived_clock), format_clock(previous.resolved_clock));
 }
 
 uint64_t find_cutoff_clock(const std::vector<LogName>& logs, uint64_t newest_clock, Duration keep_period,

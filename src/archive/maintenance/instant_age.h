@@ -18,6 +18,10 @@ std::optional<Duration> estimate_time(uint64_t clock, Duration modification_time
 // Like estimate_time, for `newest_clock`, which is the newest restorable clock of `catalog`.
 std::optional<Duration> estimate_newest_time(const Catalog& catalog, uint64_t newest_clock, Duration now);
 
+// Throws if a jump of the cluster's clock has skipped `time`, and later stamps were archived before it. The
+// instant with that clock then lacks their transactions. `logs` are those of one shard.
+void check_time_not_skipped(const std::vector<LogName>& logs, Duration time);
+
 // Returns the clock of the instant `keep_period` before `newest_clock`. `logs` are those of one shard. Time
 // counts only if the cluster's clock, the store's and `now` have all passed it. A period for which the shard
 // has too few epochs is an outage or a jump of all these clocks. It counts only as far as the shard has run
