@@ -22,15 +22,11 @@ using SyscallFunction = long (*)(long, ...);
 // The guard of a static local variable would itself call `syscall`.
 std::atomic<SyscallFunction> next_syscall = nullptr;
 
-absl::Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return absl::DurationFromTimespec(time);
-}
-
-timespec make_monotonic_deadline(const timespec& wall_deadline) {
-  const absl::Duration timeout = absl::DurationFromTimespec(wall_deadline) - read_clock(CLOCK_REALTIME);
-  return absl::ToTimespec(read_clock(CLOCK_MONOTONIC) + std::max(timeout, absl::ZeroDuration()));
+timespec compute_timeout(const timespec& wall_deadline) {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return absl::ToTimespec(
+      std::max(absl::TimeFromTimespec(wall_deadline) - absl::TimeFromTimespec(now), absl::ZeroDuration()));
 }
 
 }  // namespace
@@ -42,12 +38,14 @@ extern "C" __attribute__((no_sanitize("address", "thread"))) long syscall(long n
   va_start(list, number);
   for (long& argument : arguments) argument = va_arg(list, long);
   va_end(list);
-  timespec deadline{};
+  timespec timeout{};
   if (number == SYS_futex && arguments[3] != 0 &&
+      static_cast<uint32_t>(arguments[5]) == FUTEX_BITSET_MATCH_ANY &&
       (static_cast<int>(arguments[1]) & ~FUTEX_PRIVATE_FLAG) == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
-    deadline = make_monotonic_deadline(*reinterpret_cast<const timespec*>(arguments[3]));
-    arguments[1] &= ~FUTEX_CLOCK_REALTIME;
-    arguments[3] = reinterpret_cast<long>(&deadline);
+    // FUTEX_WAIT measures its timeout with CLOCK_MONOTONIC.
+    timeout = compute_timeout(*reinterpret_cast<const timespec*>(arguments[3]));
+    arguments[1] = FUTEX_WAIT | (arguments[1] & FUTEX_PRIVATE_FLAG);
+    arguments[3] = reinterpret_cast<long>(&timeout);
   }
   if (next_syscall == nullptr) next_syscall = reinterpret_cast<SyscallFunction>(dlsym(RTLD_NEXT, "syscall"));
   return next_syscall.load()(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
