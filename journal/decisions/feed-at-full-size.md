@@ -27,6 +27,17 @@ A week was then emulated by its latency: 256 real shards with real round trips o
 
 The target is 10 s. Since streams share their readers, the count of consumers hardly matters. At a load average near 300, one consumer took 7.0 s at 4 requests, and 8.9, 11.5 and 10.1 s at 20. Eight took 9.3 s at 20, and 24 took 11.8 s.
 
+A sole reader had 64 threads, although 128 requests may be in flight. It now searches with 128, of which 64 may read epochs at once, because [128 readers](../bugs/407-lagging-archiver-exceeds-its-memory.md) may take more memory.
+These are the seconds until a short feed had ended, with 20 requests for each of 256 shards, in two runs each. The first two rows alternated.
+
+| Threads that search, and that read | Load average | One consumer | 24 consumers |
+|---|---|---|---|
+| 64 and 64 | 330 to 410 | 11.4, 10.4 | 9.1, 10.5 |
+| 128 and 128 | 350 to 390 | 7.8, 6.3 | 7.1, 8.0 |
+| 128 and 64 (chosen) | 100 to 130 | 3.8, 4.1 | 3.7, 5.1 |
+
+Consumers with cursors far apart need several readers, which divide the 128 requests, so they can still miss the target.
+
 A heartbeat without a cursor would have been simplest, but released libraries store whatever cursor a batch has. Heartbeats therefore repeat the request's cursor, or clock 0 for the oldest instant.
 
 ## Memory

@@ -139,6 +139,25 @@ def test_idle_connections_stop_neither_the_feed_nor_the_backup(cluster, tmp_path
         assert "Too many open files" not in archiver.read_log()
 
 
+def test_an_archiver_keeps_a_bounded_part_of_all_logs_in_memory(tmp_path):
+    def count_written_mib():
+        return sum(path.stat().st_size for path in url.glob("log/*/*/*")) >> 20
+
+    url = tmp_path / "archive"
+    with run_cluster(tmp_path, *CLUSTER_OPTIONS, shard_count=64) as cluster:
+        # Neither this interval nor the size of one shard's log ends an object.
+        options = ["--no-feed", "--log-interval=1000h"]
+        with run_archiver(cluster, url, *options), connect_client(cluster) as client:
+            wait_until(lambda: len(list(url.glob("log/*"))) == 64)
+            for first_number in range(0, 2000, 100):
+                keys = [f"account-{number}" for number in range(first_number, first_number + 100)]
+                futures = [client.submit(Transaction().put(key, "pdf", os.urandom(64 << 10))) for key in keys]
+                for future in futures:
+                    future.result().require_commit()
+            # At most 96 of these 125 MiB stay in memory.
+            wait_until(lambda: count_written_mib() >= 20)
+
+
 def read_memory_mib(process, field):
     return int(Path(f"/proc/{process.pid}/status").read_text().split(field + ":")[1].split()[0]) >> 10
 

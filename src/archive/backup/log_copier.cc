@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+
 #include "archive/archive_error.h"
 #include "base/clock.h"
 #include "protocol/split/child_checkpoint.h"
@@ -10,7 +12,14 @@
 namespace tideline::archive {
 namespace {
 
-constexpr size_t kMaxObjectBytes = size_t{8} << 20;
+// Each write or upload of an object has two more copies of it.
+constexpr size_t kMaxObjectBytes = size_t{4} << 20;
+// An archiver that is behind fills an object for every shard. Above this total, a copier writes its object
+// once that has an equal share.
+constexpr size_t kMaxTotalOpenBytes = size_t{96} << 20;
+
+// Of all copiers of the process.
+std::atomic<size_t> total_open_bytes = 0;
 
 // Returns the time until the shard's next multiple of `period`. Shards have different phases, so that their
 // requests and syncs do not come in bursts.
@@ -41,8 +50,7 @@ std::optional<LogCursor> read_last_log_end(const Archive& archive, ShardId shard
 
 Duration LogCopier::copy_epochs() {
   // After a failure, this bounds the memory, and saves the last epochs of a cluster that is gone.
-  if (open_bytes_ >= kMaxObjectBytes || read_monotonic_clock() >= flush_time_ + 2 * kPollInterval)
-    flush_epochs();
+  if (is_object_full() || read_monotonic_clock() >= flush_time_ + 2 * kPollInterval) flush_epochs();
   if (!cursor_) reposition_cursor();
 
   std::vector<Epoch> epochs;
@@ -57,19 +65,28 @@ Duration LogCopier::copy_epochs() {
   absl::Cleanup discard_cursor = [this] {
     cursor_.reset();
     open_log_.epochs.clear();
-    open_bytes_ = 0;
+    set_open_bytes(0);
   };
   for (Epoch& epoch : epochs) {
     if (open_log_.epochs.empty()) open_log_.metadata = cursor_->encode_metadata();
     cursor_->apply_epoch(epoch);
-    open_bytes_ += epoch.payload->size();
+    set_open_bytes(open_bytes_ + epoch.payload->size());
     open_log_.epochs.push_back(std::move(epoch));
   }
   std::move(discard_cursor).Cancel();
 
-  if (read_monotonic_clock() >= flush_time_) flush_epochs();
+  if (is_object_full() || read_monotonic_clock() >= flush_time_) flush_epochs();
   if (!epochs.empty() && cursor_->get_last_epoch().index < source_.get_applied_index()) return Duration(0);
   return get_delay_to_tick(source_.get_shard(), std::min(kPollInterval, log_interval_));
+}
+
+bool LogCopier::is_object_full() const {
+  return open_bytes_ >= kMaxObjectBytes || (total_open_bytes >= kMaxTotalOpenBytes &&
+                                            open_bytes_ >= kMaxTotalOpenBytes / source_.get_shard_count());
+}
+
+void LogCopier::set_open_bytes(size_t byte_count) {
+  total_open_bytes += byte_count - std::exchange(open_bytes_, byte_count);
 }
 
 void LogCopier::flush_epochs() {
@@ -80,7 +97,7 @@ void LogCopier::flush_epochs() {
     split_archive_.write_split({split.child, source_.get_shard(), split.clock});
   write_log_(open_log_);
   open_log_ = {};
-  open_bytes_ = 0;
+  set_open_bytes(0);
   flush_time_ = read_monotonic_clock() + get_delay_to_tick(source_.get_shard(), log_interval_);
 }
 

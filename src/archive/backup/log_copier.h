@@ -31,6 +31,9 @@ class LogCopier {
         split_archive_(split_archive),
         log_interval_(log_interval),
         write_log_(std::move(write_log)) {}
+  ~LogCopier() { set_open_bytes(0); }
+  LogCopier(const LogCopier&) = delete;
+  LogCopier& operator=(const LogCopier&) = delete;
 
   // Reads one batch of epochs, and writes an object if it is due. Returns the delay before the next call.
   Duration copy_epochs();
@@ -56,6 +59,8 @@ class LogCopier {
  private:
   // Moves the cursor forward, to where the replicas are expected to continue.
   void reposition_cursor();
+  bool is_object_full() const;
+  void set_open_bytes(size_t byte_count);
 
   ReplicaSource source_;
   const CursorFinder find_cursor_;

@@ -1,5 +1,7 @@
 #include "archive/feed/cluster_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "archive/archive_error.h"
 #include "base/clock.h"
 #include "config/machine_limits.h"
@@ -39,13 +41,15 @@ ClusterReader::ClusterReader(const LogSources& sources, std::optional<uint64_t> 
       is_catching_up_(after_clock.has_value()),
       limits_(std::move(limits)),
       archive_(sources.archive),
+      reading_semaphore_(limits_.max_reading_thread_count),
       decoding_mutexes_(std::max(count_cores(), 2)),
       assembler_(first_shard_count_) {
   for (ShardId shard = 0; shard < first_shard_count_; ++shard) add_shard(after_clock);
-  loop_.emplace(shards_.size(), limits_.max_thread_count, [this](size_t index, const std::stop_token&) {
-    collect_memory_if_due();
-    return run_task(static_cast<ShardId>(index));
-  });
+  loop_.emplace(shards_.size(), limits_.max_search_thread_count,
+                [this](size_t index, const std::stop_token& stop_token) {
+                  collect_memory_if_due();
+                  return run_task(static_cast<ShardId>(index), stop_token);
+                });
 }
 
 std::optional<uint64_t> ClusterReader::get_start_clock() const {
@@ -89,12 +93,12 @@ void ClusterReader::add_children() {
   }
 }
 
-Duration ClusterReader::run_task(ShardId shard_id) {
+Duration ClusterReader::run_task(ShardId shard_id, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   Shard& shard = shards_[shard_id];
   lock.unlock();
   try {
-    const Duration delay = advance_shard(shard_id, shard);
+    const Duration delay = advance_shard(shard_id, shard, stop_token);
     shard.first_failure_time.reset();
     return delay;
   } catch (const std::runtime_error& error) {
@@ -113,11 +117,18 @@ Duration ClusterReader::run_task(ShardId shard_id) {
   }
 }
 
-void ClusterReader::drop_excess_epochs(Shard& shard) const {
+void ClusterReader::drop_excess_epochs(Shard& shard) {
   if (shard.epochs.size() <= 1) return;
-  for (const size_t max_bytes = limits_.get_max_epoch_bytes();
-       shard.epochs.size() > 1 && shard.epoch_bytes > max_bytes; shard.epochs.pop_back())
-    shard.epoch_bytes -= shard.epochs.back().payload->size();
+  const size_t max_bytes = limits_.get_max_epoch_bytes();
+  for (; shard.epochs.size() > 1 && epoch_bytes_ > max_bytes &&
+         shard.epoch_bytes > max_bytes / first_shard_count_;
+       shard.epochs.pop_back())
+    release_epoch_bytes(shard, shard.epochs.back());
+}
+
+void ClusterReader::release_epoch_bytes(Shard& shard, const Epoch& epoch) {
+  shard.epoch_bytes -= epoch.payload->size();
+  epoch_bytes_ -= epoch.payload->size();
 }
 
 bool ClusterReader::must_pause(Shard& shard) const {
@@ -144,13 +155,16 @@ void ClusterReader::start_shard(ShardId shard_id, Shard& shard) {
   ++started_shard_count_;
 }
 
-Duration ClusterReader::advance_shard(ShardId shard_id, Shard& shard) {
+Duration ClusterReader::advance_shard(ShardId shard_id, Shard& shard, const std::stop_token& stop_token) {
   drop_excess_epochs(shard);
   if (must_pause(shard)) return kPauseDelay;
   if (!shard.decoder) start_shard(shard_id, shard);
+  if (!reading_semaphore_.acquire_weight(1, stop_token)) return kPauseDelay;
+  const absl::Cleanup release_weight = [this] { reading_semaphore_.release_weight(1); };
   if (shard.epochs.empty()) {
     for (Epoch& epoch : shard.log.read_epochs(shard.decoder->get_last_epoch())) {
       shard.epoch_bytes += epoch.payload->size();
+      epoch_bytes_ += epoch.payload->size();
       shard.epochs.push_back(std::move(epoch));
     }
     drop_excess_epochs(shard);
@@ -173,7 +187,7 @@ void ClusterReader::decode_epochs(ShardId shard_id, Shard& shard) {
   const auto remaining_epochs =
       std::ranges::upper_bound(shard.epochs, decoder.get_last_epoch().index, {}, &Epoch::index);
   for (const Epoch& epoch : std::span(shard.epochs.begin(), remaining_epochs))
-    shard.epoch_bytes -= epoch.payload->size();
+    release_epoch_bytes(shard, epoch);
   shard.epochs.erase(shard.epochs.begin(), remaining_epochs);
   shard.resolved_clock = update.resolved_clock;
   shard.window.add_epochs(update.logged_clock, update.byte_count);

@@ -13,11 +13,14 @@
 namespace tideline::archive {
 
 struct ReaderLimits {
-  size_t max_thread_count = 0;
+  // A search for a shard's start needs little memory, so more threads may do that than read epochs.
+  size_t max_search_thread_count = 0;
+  size_t max_reading_thread_count = 0;
   // Once the transactions that take_step has not returned in order have this size, each shard that has more
   // than an equal share of it pauses.
   size_t max_transaction_bytes = 0;
-  // Returns the current limit for the undecoded epochs of one shard. Further ones are read again later.
+  // Returns the current limit for the undecoded epochs of all shards. Above it, a shard keeps only an equal
+  // share, and reads the others again later.
   std::function<size_t()> get_max_epoch_bytes;
 };
 
@@ -51,11 +54,12 @@ class ClusterReader final : public StepSource {
   // Adds the children of splits that the logs have had, once the topology has them. Needs mutex_.
   void add_children();
   // These return the delay before the shard's next task.
-  Duration run_task(ShardId shard_id);
-  Duration advance_shard(ShardId shard_id, Shard& shard);
+  Duration run_task(ShardId shard_id, const std::stop_token& stop_token);
+  Duration advance_shard(ShardId shard_id, Shard& shard, const std::stop_token& stop_token);
   void start_shard(ShardId shard_id, Shard& shard);
   void decode_epochs(ShardId shard_id, Shard& shard);
-  void drop_excess_epochs(Shard& shard) const;
+  void drop_excess_epochs(Shard& shard);
+  void release_epoch_bytes(Shard& shard, const Epoch& epoch);
   bool must_pause(Shard& shard) const;
 
   const LogSources sources_;
@@ -64,6 +68,7 @@ class ClusterReader final : public StepSource {
   const bool is_catching_up_;
   const ReaderLimits limits_;
   ArchiveReader archive_;
+  WeightedSemaphore reading_semaphore_;
   // Its size needs mutex_. Each element is used only by its task.
   std::deque<Shard> shards_;
   // A shard is decoded under one of these, so that a poll of all shards does not take all cores at once.
@@ -78,6 +83,8 @@ class ClusterReader final : public StepSource {
   uint64_t step_clock_ = 0;
   size_t unresolved_bytes_ = 0;
   std::atomic<uint64_t> update_count_ = 0;
+  // The sum of Shard::epoch_bytes.
+  std::atomic<size_t> epoch_bytes_ = 0;
   size_t started_shard_count_ = 0;
   uint64_t start_clock_ = 0;
   std::exception_ptr error_;

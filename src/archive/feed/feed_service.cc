@@ -283,15 +283,13 @@ grpc::Status FeedService::ReadFeed(grpc::ServerContext* context, const v1::FeedR
 std::unique_ptr<StepSource> FeedService::make_catch_up_reader(uint64_t after_clock) {
   // A short backlog takes little memory, but several round trips to the replicas of each shard.
   const bool is_recent = Duration(after_clock) > read_wall_clock() - kMaxRecentCursorAge;
-  const size_t thread_count =
-      is_recent ? kMaxReaderThreadCount : ArchiveReader::kMaxRequestCount / catch_up_pool_.get_feed_count();
-  const auto get_max_epoch_bytes = [this] {
-    return kMaxLaggingEpochBytes / catch_up_pool_.get_feed_count() / sources_.client.get_shard_count();
-  };
+  const size_t thread_count = std::max(ArchiveReader::kMaxRequestCount / catch_up_pool_.get_feed_count(),
+                                       is_recent ? kMaxReaderThreadCount : kMinReaderThreadCount);
+  const auto get_max_epoch_bytes = [this] { return kMaxLaggingEpochBytes / catch_up_pool_.get_feed_count(); };
   return std::make_unique<ClusterReader>(
       sources_, after_clock,
-      ReaderLimits{std::clamp(thread_count, kMinReaderThreadCount, kMaxReaderThreadCount),
-                   kMaxLaggingTransactionBytes, get_max_epoch_bytes});
+      ReaderLimits{thread_count, std::min(thread_count, kMaxReaderThreadCount), kMaxLaggingTransactionBytes,
+                   get_max_epoch_bytes});
 }
 
 std::shared_ptr<SharedFeed> FeedService::acquire_live_feed() {
@@ -299,7 +297,7 @@ std::shared_ptr<SharedFeed> FeedService::acquire_live_feed() {
   std::shared_ptr<SharedFeed> failed_feed;
   const std::lock_guard lock(mutex_);
   if (live_feed_ == nullptr || live_feed_->has_failed()) {
-    const ReaderLimits limits{kMaxReaderThreadCount, kMaxLiveUnresolvedBytes,
+    const ReaderLimits limits{kMaxReaderThreadCount, kMaxReaderThreadCount, kMaxLiveUnresolvedBytes,
                               [] { return kMaxLiveEpochBytes; }};
     failed_feed = std::exchange(
         live_feed_,

@@ -13,8 +13,8 @@ constexpr size_t kMinReaderThreadCount = 12;
 constexpr size_t kMaxLiveStepBytes = size_t{256} << 20;
 // The transactions that wait for a late shard.
 constexpr size_t kMaxLiveUnresolvedBytes = size_t{192} << 20;
-// The undecoded epochs of one shard. A response of a replica fits.
-constexpr size_t kMaxLiveEpochBytes = size_t{2} << 20;
+// The undecoded epochs of all shards together.
+constexpr size_t kMaxLiveEpochBytes = size_t{64} << 20;
 
 // The readers of the streams that are behind.
 constexpr size_t kMaxCatchUpFeedCount = 16;

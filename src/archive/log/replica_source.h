@@ -14,6 +14,7 @@ class ReplicaSource final : public EpochSource {
       : client_(client), shard_(shard), is_preferred_(std::move(is_preferred)) {}
 
   ShardId get_shard() const { return shard_; }
+  size_t get_shard_count() const { return client_.get_shard_count(); }
   // Returns the last epoch that any replica has reported as applied.
   EpochIndex get_applied_index() const { return applied_index_; }
   // Returns a cursor at the last applied epoch.
