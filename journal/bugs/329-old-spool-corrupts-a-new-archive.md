@@ -12,4 +12,7 @@ The first fix took the value only from the archive, so a spool that had never fo
 **Tests.** `SpoolTest.WithLogItRefusesTheArchiveOfALaterClusterWithTheSameId`, `TakesNoLogBeforeItKnowsTheIncarnationAndThenRemembersIt`, and `test_refuses_the_spool_of_an_earlier_cluster_that_had_no_archive` in `tests/archive/test_archiver_faults.py`. The first and the last were seen to fail without their fixes.
 In the tester's script, `archive status` now fails instead of passing. The script still reports a fault, because nothing is archived until the spools are emptied.
 
+**A related fault,** which another tester (a model) found: an archiver that was killed while it created its spool left one that looked like that of 0.3.0, and was then refused. A placeholder for `destination` now precedes
+the object `cluster`, and outlasts a reset. `SpoolTest.AnInterruptedCreationDoesNotPassForASpoolOfThePreviousRelease` shows it.
+
 **Cost.** One object in each spool. A new spool takes no log until a node has answered with its topology, which the archiver asks for every 2 s.

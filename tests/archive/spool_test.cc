@@ -82,6 +82,16 @@ TEST_F(SpoolTest, ASpoolOfThePreviousReleaseHasFoundItsArchive) {
   EXPECT_FALSE(open_spool({"/other"}).has_found_archive());
 }
 
+TEST_F(SpoolTest, AnInterruptedCreationDoesNotPassForASpoolOfThePreviousRelease) {
+  // The creation fails after writing the object `cluster`, which is invalid without shards.
+  EXPECT_ANY_THROW(Spool(directory.get_path(), UINT64_MAX, {"/archive"}, "cluster", Topology()));
+  const Path path = directory.get_path() / "tideline-spool";
+  ASSERT_TRUE(remove(path / kClusterName));
+  const Archive objects({path}, "cluster", {.shards = {{}}});
+  EXPECT_FALSE(open_spool({"/archive"}).has_found_archive());
+  EXPECT_NO_THROW(spool->record_found_archive(7));
+}
+
 TEST_F(SpoolTest, RemembersItsArchiveAndPositionsUntilTheUrlChanges) {
   EXPECT_FALSE(open_spool({"/archive"}).has_found_archive());
   spool->record_found_archive(kLegacyIncarnation);

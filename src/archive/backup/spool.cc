@@ -40,6 +40,9 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
   const std::vector<ObjectInfo> logs = open_directory_store(path)->list_objects(kLogPrefix);
   // Release 0.3.0 wrote no destination, and created its spool only after it had found the archive.
   const bool lacks_destination = path_exists(path / kClusterName) && !path_exists(path / kDestinationName);
+  // Even an invalid destination keeps an interrupted creation or reset from passing for such a spool.
+  const auto clear_destination = [&] { open_directory_store(path)->write_object(kDestinationName, ""); };
+  if (!lacks_destination && !path_exists(path / kDestinationName)) clear_destination();
   const auto open_objects = [&] {
     // The routes of a cluster file may differ from the stored ones, so only the archive compares them.
     std::optional<ShardMap> new_map;
@@ -69,9 +72,10 @@ Spool::Spool(const Path& directory, uint64_t max_bytes, const ArchiveLocation& a
   if (objects_ && lacks_destination) objects_->write_payload(kDestinationName, archive_url_);
   has_found_archive_ = objects_ && objects_->find_payload(kDestinationName) == archive_url_;
   if (!has_found_archive_ && logs.empty()) {
+    clear_destination();
     // An interrupted reset must not leave other objects without the one that identifies them.
     for (const std::string& name : list_directory(path)) {
-      if (name != kClusterName) remove_path(path / name);
+      if (name != kClusterName && name != kDestinationName) remove_path(path / name);
     }
     sync_directory(file_system_, path);
     remove_path(path / kClusterName);
