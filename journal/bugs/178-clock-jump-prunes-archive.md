@@ -17,5 +17,6 @@ So an outage of an hour delays only what is due within an hour of its end. `Prun
 
 **No full fix exists.** Take two clusters whose hosts all reboot. One was down for a week. The other was down for a minute, and its time source, which also serves the store, is now a week ahead.
 Their clocks, logs and objects are equal, so a prune treats them alike. The second may lose instants at most twice as fast as real time, so the first cannot catch up faster.
+Trusting the dates of an S3 store would not be safe, because a bucket in the operator's own data centre has that time source too.
 An archiver that outlives an outage could prove it with its monotonic clock. That was not built, because few outages of all nodes spare the archivers on their hosts.
 `PruneTest.ExpectedFailureIfAnOutageIsLongerThanTheKeepPeriod` shows what remains.

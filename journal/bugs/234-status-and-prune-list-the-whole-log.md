@@ -26,3 +26,5 @@ On S3 the status prints the skipped periods as `unchecked`; see [bug 282](282-su
 
 A status needs the tables of one base for each shard. A list of all 28 bases' tables takes at most 3% of the requests that probing only those would, so no cheaper check exists.
 An index of the bases' tables would save the reads, about 1% of a prune. It was not built: a stale entry would delete a table that a base needs.
+The second read of the bases could reuse the first, which saves 0.6%, and leaves the cost proportional. It was not built either: two archivers can write different bases under one name.
+`test_a_prune_that_deletes_nothing_costs_the_same_for_more_bases` in `tests/archive/test_s3_errors.py` is the expected failure.

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import itertools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from archive_support import (
@@ -21,6 +22,8 @@ from archive_support import (
     wait_until,
 )
 from s3_mock import run_s3_mock
+
+from tideline import Transaction
 
 URL = "s3://backups/payments"
 SHARD_COUNT = 2
@@ -190,6 +193,64 @@ def test_an_archiver_writes_nothing_to_a_new_archive_with_another_key(cluster, s
             token = send_payments(client, range(1000, 1010))[-1].token
         wait_until(lambda: count_spooled_shards(archiver.spool, token) == SHARD_COUNT)
         assert not is_restorable(URL, token, "--key-file", key_file)
+
+
+def write_backups(cluster, count):
+    for _ in range(count):
+        with connect_client(cluster) as client:
+            client.execute(Transaction().add("tokyo/b", "count", 1)).require_commit()
+        cluster.run_command("backup", "--to", URL)
+
+
+@pytest.mark.parametrize("loses_kept_log", [False, True])
+def test_verify_reports_no_object_that_a_concurrent_prune_deletes(cluster, server, loses_kept_log):
+    write_backups(cluster, 3)
+    is_verify_waiting, is_pruned = threading.Event(), threading.Event()
+
+    def delay_verify(request):
+        # A verify reads this object first after its lists.
+        if request.key.endswith("/pruned") and not is_verify_waiting.is_set():
+            is_verify_waiting.set()
+            is_pruned.wait()
+
+    server.find_error = delay_verify
+    with ThreadPoolExecutor() as executor:
+        output = executor.submit(run_tideline, "archive", "verify", URL, expected_status=int(loses_kept_log))
+        try:
+            assert is_verify_waiting.wait(120)
+            assert "objects deleted: 0" not in run_tideline("archive", "prune", URL, "--keep=1ms")
+            if loses_kept_log:
+                del server.objects[max(key for key in server.objects if "/log/" in key)]
+        finally:
+            is_pruned.set()
+        assert ("is missing" if loses_kept_log else "problems: 0") in output.result()
+
+
+def test_verify_accepts_a_log_that_was_repaired_from_a_base_within_a_gap(cluster, server):
+    write_backups(cluster, 2)
+    kept_keys = {key for key in server.objects if "/base/" in key}
+    write_backups(cluster, 1)
+    old_keys = set(server.objects)
+    write_backups(cluster, 1)
+    for key in list(server.objects):
+        is_old_log = "/log/" in key and key in old_keys
+        if is_old_log or "/backup/" in key or ("/base/" in key and key not in kept_keys):
+            del server.objects[key]
+    assert "which the archive lacked" in cluster.run_command("backup", "--to", URL)
+    run_tideline("archive", "verify", URL)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue 234")
+def test_a_prune_that_deletes_nothing_costs_the_same_for_more_bases(cluster, server):
+    request_counts = []
+    for _ in range(2):
+        write_backups(cluster, 2)
+        requests = []
+        server.find_error = requests.append
+        assert "objects deleted: 0" in run_tideline("archive", "prune", URL, "--keep=168h")
+        request_counts.append(len(requests))
+    if request_counts[1] > request_counts[0]:
+        pytest.fail(f"the prunes made {request_counts} requests")
 
 
 def test_backup_and_restore_outlast_throttling(cluster, server, tmp_path):

@@ -13,15 +13,18 @@ namespace {
 constexpr Duration kLogInterval = std::chrono::hours(1);
 
 // Copies the epochs after `start`, up to at least `last_index`, or until the replicas lack one.
-void copy_range(const ReplicaSource& source, Archive& archive, const LogCursor& start, EpochIndex last_index,
-                const std::stop_token& stop_token) {
+// `follows_gap` is true if the archive's log lacks the epoch of `start`.
+void copy_range(const ReplicaSource& source, Archive& archive, const LogCursor& start, bool follows_gap,
+                EpochIndex last_index, const std::stop_token& stop_token) {
   const auto find_cursor = [&](EpochIndex index) {
     if (index > 0) throw_error<LogGapError>("the replicas no longer have epoch {}", index + 1);
     return start;
   };
-  LogCopier copier(source, find_cursor, archive, kLogInterval,
-                   [&](const LogObject& log) { archive.write_log(log); });
   const EpochIndex start_index = start.get_last_epoch().index;
+  LogCopier copier(source, find_cursor, archive, kLogInterval, [&](LogObject log) {
+    log.follows_gap = follows_gap && log.name.first_index == start_index + 1;
+    archive.write_log(log);
+  });
   try {
     for (EpochIndex index = start_index; index < last_index;) {
       if (stop_token.stop_requested()) throw_error("the archiver is stopping");
@@ -52,14 +55,14 @@ void repair_gaps(const ReplicaSource& source, Archive& archive, const std::stop_
   for (size_t index = 1; index < ranges.size(); ++index) {
     const auto last_log = std::ranges::find(logs, ranges[index - 1].last_index, &LogName::last_index);
     if (const std::optional<LogCursor> start = read_log_end(archive, *last_log))
-      copy_range(source, archive, *start, ranges[index].first_index - 1, stop_token);
+      copy_range(source, archive, *start, /*follows_gap=*/false, ranges[index].first_index - 1, stop_token);
   }
 
   const std::optional<BaseObject> base = archive.read_last_base(shard);
   if (!base) return;
   const std::vector<LogName> later_ranges = merge_logs(archive.list_logs(shard, base->name.index + 1));
   if (!later_ranges.empty() && later_ranges[0].first_index > base->name.index + 1)
-    copy_range(source, archive, {base->manifest.index, base->manifest.metadata},
+    copy_range(source, archive, {base->manifest.index, base->manifest.metadata}, /*follows_gap=*/true,
                later_ranges[0].first_index - 1, stop_token);
 }
 

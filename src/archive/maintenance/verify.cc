@@ -16,6 +16,11 @@
 namespace tideline::archive {
 namespace {
 
+// After a purge, a prune deletes such a base last, and it may have been interrupted.
+bool has_lost_log_to_prune(const ShardCatalog& shard, const BaseName& base, EpochIndex pruned_index) {
+  return base.index < pruned_index && shard.find_resolved_clock(base) == 0;
+}
+
 class Verifier {
  public:
   Verifier(const Archive& archive, const Catalog& catalog, const std::optional<Path>& scratch_directory)
@@ -26,57 +31,94 @@ class Verifier {
 
   VerifyResult run_checks() {
     run_check([&] { select_newest_instant(archive_, catalog_); });
-    for (const uint64_t clock : catalog_.backup_clocks) run_check([&] { catalog_.select_bases(clock); });
+    for (const uint64_t clock : catalog_.backup_clocks) {
+      run_check([&] { catalog_.select_bases(clock); },
+                [&] { return !has_object(format_clock_name(kBackupPrefix, clock)); });
+    }
     const std::vector<EpochIndex> pruned_indexes = archive_.read_pruned_indexes();
     run_in_parallel(catalog_.shards.size(), 2 * kTableThreadCount, [&](size_t index) {
       ShardCatalog shard = catalog_.shards[index];
-      // After a purge, a prune deletes these last, and it may have been interrupted.
       std::erase_if(shard.bases, [&](const BaseName& base) {
-        return base.index < pruned_indexes[index] && shard.find_resolved_clock(base) == 0;
+        return has_lost_log_to_prune(shard, base, pruned_indexes[index]);
       });
       check_bases(shard);
       check_logs(shard, pruned_indexes[index]);
-      for (size_t base = 1; scratch_directory_ && base < shard.bases.size(); ++base)
-        run_check([&] { compare_bases(shard, shard.bases[base - 1], shard.bases[base]); });
+      for (size_t base = 1; scratch_directory_ && base < shard.bases.size(); ++base) {
+        run_check([&] { compare_bases(shard, shard.bases[base - 1], shard.bases[base]); },
+                  [&] { return is_pruned(shard.bases[base - 1]); });
+      }
       progress_.finish_item();
     });
     return {object_count_, compared_base_count_, {problems_.begin(), problems_.end()}};
   }
 
  private:
-  // Records the exception of `check` as a problem, and then returns false.
-  bool run_check(absl::FunctionRef<void()> check) {
+  // Records the exception of `check` as a problem, unless a prune has deleted its subject since the catalog
+  // was listed.
+  void run_check(
+      absl::FunctionRef<void()> check, absl::FunctionRef<bool()> is_subject_pruned = [] { return false; }) {
     try {
       check();
-      return true;
     } catch (const std::runtime_error& error) {
-      const std::lock_guard lock(mutex_);
-      problems_.insert(error.what());
-      return false;
+      if (!is_subject_pruned()) add_problem(error.what());
     }
   }
 
+  void add_problem(const std::string& description) {
+    const std::lock_guard lock(mutex_);
+    problems_.insert(description);
+  }
+
+  bool has_object(const std::string& name) const {
+    return archive_.get_store().find_object(name).has_value();
+  }
+
+  bool is_pruned(const BaseName& base) const {
+    const std::vector<BaseName> bases = archive_.list_bases(base.shard);
+    // A prune deletes the oldest bases, in any order, and never the newest.
+    if (!has_object(base.format_name())) return !bases.empty() && bases.back().index > base.index;
+    const EpochIndex pruned_index = archive_.read_pruned_indexes()[base.shard];
+    return base.index < pruned_index &&
+           has_lost_log_to_prune({bases, archive_.list_logs(base.shard, base.index)}, base, pruned_index);
+  }
+
+  bool is_pruned(const LogName& log) const {
+    return log.last_index <= archive_.read_pruned_indexes()[log.shard] && !has_object(log.format_name());
+  }
+
   void check_bases(const ShardCatalog& shard) {
-    std::map<std::string, bool> is_table_intact;
-    const auto check_table = [&](const TableInfo& table) {
-      const auto [entry, is_new] = is_table_intact.try_emplace(format_table_name(table));
+    // By name. The cause is empty for an intact table.
+    std::map<std::string, std::string> table_errors;
+    const auto check_table = [&](const TableInfo& table) -> const std::string& {
+      const auto [entry, is_new] = table_errors.try_emplace(format_table_name(table));
       if (!is_new) return entry->second;
       ++object_count_;
-      return entry->second = run_check([&] { progress_.add_bytes(archive_.read_table(table).size()); });
+      try {
+        progress_.add_bytes(archive_.read_table(table).size());
+      } catch (const std::runtime_error& error) {
+        entry->second = error.what();
+      }
+      return entry->second;
     };
     for (const BaseName& name : shard.bases) {
       ++object_count_;
-      run_check([&] {
+      const auto check_base = [&] {
         const Manifest manifest = archive_.read_base(name).manifest;
-        bool has_tables = true;
-        visit_table_infos(manifest, [&](const TableInfo& table) { has_tables &= check_table(table); });
-        if (!has_tables)
+        std::vector<std::string> errors;
+        visit_table_infos(manifest, [&](const TableInfo& table) {
+          if (const std::string& error = check_table(table); !error.empty()) errors.push_back(error);
+        });
+        if (!errors.empty()) {
+          if (is_pruned(name)) return;
+          for (const std::string& error : errors) add_problem(error);
           throw_error("the archive's object {:?} needs a damaged or missing table", name.format_name());
+        }
         const LogCursor cursor(manifest.index, manifest.metadata);
         // The source compares the history of the base with that of the log.
         if (shard.find_resolved_clock(name) > 0)
           ArchiveSource(archive_, shard.logs).read_epochs(cursor.get_last_epoch());
-      });
+      };
+      run_check(check_base, [&] { return is_pruned(name); });
     }
   }
 
@@ -88,7 +130,7 @@ class Verifier {
       // No restore needs it, and a prune may be deleting it.
       if (name.last_index <= first_needed_index) continue;
       ++object_count_;
-      run_check([&] {
+      const auto check_log = [&] {
         const LogObject log = archive_.read_log(name);
         check_epochs(log, term_ids);
         const bool needs_previous_epoch =
@@ -97,7 +139,8 @@ class Verifier {
         if (needs_previous_epoch &&
             std::ranges::binary_search(shard.log_ranges, name.first_index, {}, &LogName::first_index))
           throw_error("the archive is incomplete: the log object before {:?} is missing", name.format_name());
-      });
+      };
+      run_check(check_log, [&] { return is_pruned(name); });
     }
   }
 
