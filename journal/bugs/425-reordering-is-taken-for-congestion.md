@@ -16,9 +16,14 @@ No message changes, so a sender of 0.3.0 gains too. Tolerating reordering in the
 | 350 ms | 8.9 to 20.3 s | 0.7 to 0.8 s | 12,069 ms | 350 ms | 350 ms |
 | 800 ms | 3.1 to 43.0 s | 1.5 to 1.7 s | 27,138 ms | 800 ms | 800 ms |
 
-**Tests.** `JitteredLinkTest`, of whose 20 cases 14 fail without the fix. `ReorderingLinkTest` guards the retransmissions of a path that keeps the order.
+**What failed.** The first window followed the latest datagram, however rare. The next tester (a model) added 2% of datagrams up to 0.9 s late to a link with 10% loss: the median write took 1.05 s, against 0.115 s in 0.3.0.
+The window is now a quantile. On a simulated link with 20% loss and those strays, the p90 of the added delay fell from 844-1,470 ms to 14-160 (12 seeds).
+`BacklogFinishes` then failed at 800 ms, as did 2 of 12 seeds: single noisy samples lowered the pacer's rate. Its intervals now grow with the delay of the reports. The slowest seed took 44 s for 10 MB,
+but the mean at 200 and 350 ms rose by about 4 s.
+
+**Tests.** `JitteredLinkTest`, of whose 20 cases 14 fail without the fix. `ReorderingLinkTest` guards the retransmissions of a path that keeps the order, or has rare strays.
 
 **Cost.** While a path reorders, a real loss is retransmitted up to 1 s later. Each gap allocates a map entry.
 
-**What remains.** The pacer of bulk transfers takes jitter for a queue. With 50 to 800 ms, 20 MB took 7 to 60 s, against 1.8 s; before, most did not finish in 60 s.
-Beside such a transfer and 350 ms or more, control frames still waited for up to 4 s (13 s before).
+**What remains.** The pacer of bulk transfers takes jitter for a queue. With 50 to 800 ms, 10 MB took 2 to 44 s; before, it did not finish in 60 s from 200 ms on.
+Beside such a transfer and 350 ms or more, control frames still waited for up to 4 s with the first window (13 s before). A long window can also cause a needless return to datagrams of 1,200 bytes.

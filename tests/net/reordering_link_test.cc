@@ -14,6 +14,8 @@ class ReorderingLinkTest : public testing::Test, protected LinkPair {
     intercept_datagram = [this](NodeId sender, std::string& datagram) {
       std::string bytes = std::exchange(datagram, {});
       if (std::bernoulli_distribution(loss_probability_)(random_)) return;
+      if (std::bernoulli_distribution(stray_probability_)(stray_random_))
+        next_delay_ = Duration(stray_random_() % 900'000);
       const Duration jitter =
           std::exchange(next_delay_, 0ms) + Duration(random_() % (max_jitter_.count() + 1));
       datagrams_in_flight_.emplace(elapsed_time_ + kDelay + jitter, std::pair(1 - sender, std::move(bytes)));
@@ -51,10 +53,13 @@ class ReorderingLinkTest : public testing::Test, protected LinkPair {
   // Added to the delay of the next datagram only.
   Duration next_delay_{0};
   double loss_probability_ = 0;
+  // The share of the datagrams that are up to 900 ms late.
+  double stray_probability_ = 0;
 
  private:
   Duration elapsed_time_{0};
   std::mt19937 random_{1};
+  std::mt19937 stray_random_{2};
   std::multimap<Duration, std::pair<NodeId, std::string>> datagrams_in_flight_;
 };
 
@@ -100,6 +105,16 @@ TEST_F(ReorderingLinkTest, OneStrayDatagramDelaysNoRetransmission) {
   next_delay_ = 900ms;
   run_live_traffic(1100ms);
   EXPECT_LE(measure_retransmission_delay(), delay + 15ms);
+}
+
+TEST_F(ReorderingLinkTest, RareStrayDatagramsDoNotSlowALossyLink) {
+  loss_probability_ = 0.2;
+  run_live_traffic(20s, 300'000);
+  const Duration delay = get_added_delay(0, Lane::kReplication, 0.9);
+  get_deliveries(0, Lane::kReplication).clear();
+  stray_probability_ = 0.02;
+  run_live_traffic(20s, 300'000);
+  EXPECT_LE(get_added_delay(0, Lane::kReplication, 0.9), delay + 2 * kDelay);
 }
 
 TEST_F(ReorderingLinkTest, RetransmissionIsPromptAgainAfterReorderingHasEnded) {

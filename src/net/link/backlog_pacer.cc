@@ -27,6 +27,8 @@ constexpr Duration kProbePause = 500ms;
 constexpr double kMaxProbeReduction = 0.85;
 
 constexpr Duration kIntervalDuration = 50ms;
+// The ordinary delay of a report, divided by this, is less than kIntervalDuration.
+constexpr int kReportDelayDivisor = 3;
 // More than the queue that one probe leaves.
 constexpr Duration kMaxStandingQueueDelay = 15ms;
 // Behind a queue this long, even slight loss is congestion.
@@ -112,7 +114,10 @@ void BacklogPacer::add_delay_sample(const DeliverySample& sample) {
   if (!interval_start_ || static_cast<int32_t>(delay_us - base_delay_us_) < 0) base_delay_us_ = delay_us;
   queue_delay_ = std::min(queue_delay_, Duration(delay_us - base_delay_us_));
   if (interval_start_) {
-    if (sample.send_time - interval_start_->send_time < kIntervalDuration) return;
+    // A path that reorders yields few and noisy samples, and the lowest delay of more of them shows its
+    // queue.
+    const Duration interval_duration = std::max(kIntervalDuration, sample.report_delay / kReportDelayDivisor);
+    if (sample.send_time - interval_start_->send_time < interval_duration) return;
     // Datagrams from before the last reduction do not show its effect.
     if (interval_start_->send_time >= reduction_time_) check_congestion(*interval_start_, sample);
   }

@@ -22,6 +22,8 @@ struct DeliverySample {
   uint32_t arrival_time_us = 0;
   // When the report would have arrived, had the peer not delayed it.
   Time report_time;
+  // How long the peer delayed it. That includes its reorder window.
+  Duration report_delay{0};
 };
 
 // What was sent and delivered between two samples. Rates are in bytes per second.

@@ -18,6 +18,7 @@ constexpr uint64_t kMaxCountedGap = 64;
 }  // namespace
 
 bool ReceiveHistory::record_arrival(uint64_t number, size_t size, Time now) {
+  reorder_window_.count_datagram();
   if (number <= highest_number_) {
     const auto range = std::ranges::lower_bound(ranges_, number, {}, &Range::last);
     const bool is_accepted = range != ranges_.end() && range->first <= number;

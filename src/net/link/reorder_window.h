@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 
@@ -7,10 +8,14 @@
 
 namespace tideline::net {
 
-// Estimates how long a missing datagram may still arrive after one with a higher number. The duration is zero
-// on a path that keeps the order. It grows gradually, so that one stray datagram delays no retransmission.
+// Estimates how long to wait for a missing datagram after one with a higher number has arrived. Each real
+// loss is retransmitted that much later, so the window ignores the latest datagrams: a few percent of all,
+// and one more for each loss. It is zero on a path that keeps the order.
 class ReorderWindow {
  public:
+  static constexpr size_t kBucketCount = 32;
+
+  void count_datagram() { ++counts_.datagram_count; }
   // The numbers `first` to `last` were skipped by a datagram that arrived at `now`.
   void record_gap(uint64_t first, uint64_t last, Time now);
   // Returns whether the datagram `number` was missing, and not already given up.
@@ -25,12 +30,20 @@ class ReorderWindow {
     uint64_t first;
     Time time;
   };
+  struct Counts {
+    uint64_t datagram_count = 0;
+    uint64_t lost_gap_count = 0;
+    // A histogram of the delays of the late datagrams.
+    std::array<uint64_t, kBucketCount> late_counts{};
+  };
+
+  Duration compute_required_duration() const;
 
   // The recent ones, by their last number.
   std::map<uint64_t, Gap> gaps_;
+  // Since the last decay.
+  Counts counts_;
   Duration duration_{0};
-  // The longest duration that a datagram has needed since the last decay.
-  Duration required_duration_{0};
   Time next_decay_time_ = Time::min();
 };
 

@@ -73,8 +73,12 @@ bool SessionSender::apply_report(const Report& report, Time now) {
       highest_reported_number_ < last_probe_number_ && last_probe_number_ < report.highest_number;
   highest_reported_number_ = report.highest_number;
   if (const SentDatagram* highest = history_.find_datagram(report.highest_number); highest && is_progress) {
-    const DeliverySample sample{highest->send_time, highest->sent_bytes, report.received_bytes,
-                                report.arrival_time_us, now - Duration(report.delay_us)};
+    const DeliverySample sample{highest->send_time,
+                                highest->sent_bytes,
+                                report.received_bytes,
+                                report.arrival_time_us,
+                                now - Duration(report.delay_us),
+                                Duration(report.delay_us)};
     rate_.add_sample(sample);
     pacer_.add_sample(sample);
     record_uplink_sample(sample, now);
