@@ -17,9 +17,18 @@ No message changes, so a sender of 0.3.0 gains too. Tolerating reordering in the
 | 800 ms | 3.1 to 43.0 s | 1.5 to 1.7 s | 27,138 ms | 800 ms | 800 ms |
 
 **What failed.** The first window followed the latest datagram, however rare. The next tester (a model) added 2% of datagrams up to 0.9 s late to a link with 10% loss: the median write took 1.05 s, against 0.115 s in 0.3.0.
-The window is now a quantile. On a simulated link with 20% loss and those strays, the p90 of the added delay fell from 844-1,470 ms to 14-160 (12 seeds).
+Without loss it took 850 ms against 62, because a lane waited for what a retransmission replaced sooner. The window is now a quantile. On a simulated link with 20% loss and those strays, the p90 of the added delay fell from 844-1,470 ms to 14-160 (12 seeds).
 `BacklogFinishes` then failed at 800 ms, as did 2 of 12 seeds: single noisy samples lowered the pacer's rate. Its intervals now grow with the delay of the reports. The slowest seed took 44 s for 10 MB,
 but the mean at 200 and 350 ms rose by about 4 s.
+
+| Share of the latest that the window ignores | p50 and p99 of the added delay in ms, with 10% strays | 20% | 30% | 75% | Failed jitter cases in 8 seeds |
+|---|---|---|---|---|---|
+| 3% | 4, 657 | 627, 877 | 788, 891 | 859, 899 | 0 |
+| **15%** | 4, 200 | 4, 730 | 709, 889 | 870, 1,281 | 1 |
+| 25% | 4, 200 | 4, 530 | 544, 886 | 870, 2,257 | 5 |
+| All, so no window | 4, 200 | 4, 270 | 244, 957 | 4,989, 6,024 | 66 |
+
+So a path on which 20 to 30% of the datagrams are far later than the rest is slower than without a window. The figures of the pacer are from 3%.
 
 **Tests.** `JitteredLinkTest`, of whose 20 cases 14 fail without the fix. `ReorderingLinkTest` guards the retransmissions of a path that keeps the order, or has rare strays.
 

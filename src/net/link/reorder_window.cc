@@ -12,7 +12,7 @@ constexpr Duration kMaxDuration = 1s;
 constexpr Duration kMinDuration = 1ms;
 constexpr Duration kDecayInterval = 2s;
 // The sender takes the ignored datagrams for random loss, which does not lower its rate.
-constexpr uint64_t kIgnoredPercent = 3;
+constexpr uint64_t kIgnoredPercent = 15;
 constexpr uint64_t kMinIgnoredCount = 2;
 
 constexpr Duration add_margin(Duration duration) { return std::min(duration * 5 / 4, kMaxDuration); }

@@ -8,9 +8,9 @@
 
 namespace tideline::net {
 
-// Estimates how long to wait for a missing datagram after one with a higher number has arrived. Each real
-// loss is retransmitted that much later, so the window ignores the latest datagrams: a few percent of all,
-// and one more for each loss. It is zero on a path that keeps the order.
+// Estimates how long to wait for a missing datagram after one with a higher number has arrived. Parity or a
+// retransmission replaces a few late datagrams sooner, so the window ignores a share of the latest ones, and
+// one more for each loss. It is zero on a path that keeps the order.
 class ReorderWindow {
  public:
   static constexpr size_t kBucketCount = 32;
