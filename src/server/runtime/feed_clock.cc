@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
-#include "protocol/session/clock_guard.h"
-
 namespace tideline {
 
-void FeedClock::record_trailing_clock(Time now, uint64_t trailing_clock) {
-  if (trailing_clock == 0) return;
-  // One fast clock can lead the stamps of a shard by kMaxClockError.
-  const Duration offset =
-      std::max(Duration(trailing_clock), Duration(applied_clock_) - kMaxClockError) - now.time_since_epoch();
+void FeedClock::record_estimate(Time now, const ClusterClock& estimate) {
+  const Duration trailing_clock(estimate.get_trailing_clock(now));
+  if (trailing_clock == Duration(0)) return;
+  // One fast clock can lead the stamps of a shard by kMaxClockError. The shards of silent nodes may have
+  // missed a jump, so the applied clock says nothing about them.
+  const Duration time = estimate.may_have_late_stamps
+                            ? trailing_clock - kMaxClockError
+                            : std::max(trailing_clock, Duration(applied_clock_) - kMaxClockError);
+  const Duration offset = time - now.time_since_epoch();
   // A step is dated by its observation, which is late if the node was paused or cut off.
   if (!periods_.empty()) periods_.back().end_time = now;
   while (!periods_.empty() && periods_.back().offset >= offset) periods_.pop_back();
@@ -34,9 +36,9 @@ void FeedClock::merge_periods(Time now) {
   periods_.erase(periods_.begin() + static_cast<ptrdiff_t>(best_index));
 }
 
-FeedClockReading FeedClock::read_clock(Time now, uint64_t trailing_clock) {
-  if (trailing_clock == 0) return {};
-  record_trailing_clock(now, trailing_clock);
+FeedClockReading FeedClock::read_clock(Time now, const ClusterClock& estimate) {
+  if (estimate.get_trailing_clock(now) == 0) return {};
+  record_estimate(now, estimate);
   FeedClockReading reading;
   reading.node_time = (now.time_since_epoch() + periods_.back().offset).count();
   for (size_t index = 0; index + 1 < periods_.size(); ++index)

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/session/clock_guard.h"
 
 namespace tideline {
 
@@ -24,13 +25,13 @@ class FeedClock {
  public:
   static constexpr size_t kMaxStepCount = 32;
 
-  // `trailing_clock` is a time that all stamps have reached at `now`, or 0. Call it whenever that may step.
-  void record_trailing_clock(Time now, uint64_t trailing_clock);
+  // Call it with each new estimate.
+  void record_estimate(Time now, const ClusterClock& estimate);
   // `applied_clock` is the lowest ReplicaStatus::applied_clock of the node, or 0. After a corrected jump of
   // most clocks, the stamps continue from there.
   void set_applied_clock(uint64_t applied_clock) { applied_clock_ = applied_clock; }
-  // Returns the default if `trailing_clock` is 0.
-  FeedClockReading read_clock(Time now, uint64_t trailing_clock);
+  // Returns the default if `estimate` has no trailing clock.
+  FeedClockReading read_clock(Time now, const ClusterClock& estimate);
 
  private:
   // From the end of the previous period on, the time has been at least `offset` plus the monotonic clock.

@@ -18,12 +18,6 @@ using std::chrono::milliseconds;
 constexpr Duration kAcknowledgementTimeout = milliseconds(350);
 constexpr size_t kMaxQueuedLoadReportCount = size_t{4} * kMaxNodeCount;
 
-// Returns 0 if `clock` has no trailing clock.
-uint64_t get_feed_time(const ClusterClock& clock, Time now) {
-  const Duration margin = clock.may_have_late_stamps ? kMaxClockError : Duration(0);
-  return std::max(Duration(clock.get_trailing_clock(now)) - margin, Duration(0)).count();
-}
-
 }  // namespace
 
 PeerExchange::PeerExchange(PeerListener& listener, const ServerLimits& limits, std::string witness_name)
@@ -136,8 +130,7 @@ bool PeerExchange::is_time_unknown() const {
 
 FeedClockReading PeerExchange::read_feed_clock() {
   const std::lock_guard lock(sessions_mutex_);
-  const Time now = read_monotonic_clock();
-  return feed_clock_.read_clock(now, get_feed_time(cluster_clock_, now));
+  return feed_clock_.read_clock(read_monotonic_clock(), cluster_clock_);
 }
 
 void PeerExchange::set_applied_clock(uint64_t applied_clock) {
@@ -239,7 +232,7 @@ void PeerExchange::update_links(std::span<const LinkState> links, const ClusterC
 void PeerExchange::record_clock(const ClusterClock& clock) {
   cluster_clock_ = clock;
   const Time now = read_monotonic_clock();
-  feed_clock_.record_trailing_clock(now, get_feed_time(clock, now));
+  feed_clock_.record_estimate(now, clock);
   const uint64_t wall_clock = get_wall_clock();
   const bool is_bounded = clock.is_reading_bounded(now, clock.correct_reading(now, wall_clock));
   if (std::exchange(is_time_unknown_, !is_bounded) == is_bounded)
