@@ -15,6 +15,7 @@
 **Two more cases**, found by another tester (a model), with two sites cut off that hold the majority of a shard:
 
 - The other three sites had a corrected jump. A node without a copy of that shard reported the lead of its own replicas, and its feed skipped. A node now ignores that lead while any node is silent.
+  That exposed a false alarm: after a step back, the estimate stays above the true time, so healthy peers counted as late. They are now compared with the leading clock too.
   `FeedClockTest.CallWhileANodeIsSilentIgnoresTheLeadOfTheOtherStamps` tests it.
 - **Open.** Both sites had rebooted, one with a slow clock. Their stamps stood still, 6.7 s behind at the commit, and all five feeds skipped it. No margin covers a lag that grows with the cut.
   The time would have to stop while a shard's majority is silent. Every feed that starts in such an outage would then repeat all commits since its beginning, also with correct clocks, so that was not built.

@@ -41,7 +41,7 @@ It now needs the same incarnation from most nodes of `init`, which it asks at th
 |---|---|
 | Require that the cluster file lists the added nodes | Operators need not update it on the other nodes, and the new cluster may add the same names. |
 | Accept the offer once shard 0 has been silent for a while | It is silent for as long as the operator takes to start the next node. |
-| Never accept it | A late node would need `rebuild`. Now it does only if most nodes of `init` have been removed, which its log says. |
+| Never accept it | A late node would need `rebuild`. Now it waits only while half of the other nodes of `init` are down or removed, such as two of five. Its log names that command. |
 
 ## Clusters of earlier releases (known issue 196)
 

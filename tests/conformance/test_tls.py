@@ -114,6 +114,18 @@ def test_running_client_reads_a_revocation_when_it_reconnects(client, start_node
     assert [len(node.sends) for node in nodes] == [1, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue 415")
+def test_running_client_reads_a_revocation_while_its_key_is_absent(client, start_node, authority):
+    [node] = start_nodes(start_node, authority, "tokyo")
+    client.connect(node, tls=make_tls_options(authority), failover_timeout_ms=120_000)
+    client.commit(DEPOSIT)
+    authority.revoke_node("tokyo")
+    authority.get_path("client-client.key").unlink()
+    node.stop_server()
+    node.start_server()
+    assert client.submit(DEPOSIT).wait_for_result().outcome != "committed"
+
+
 def test_malformed_revocation_is_an_error(client, authority):
     with authority.get_path("ca.crt").open("a") as authority_file:
         authority_file.write('revoked_serials = ["5D1A"]\n')

@@ -155,11 +155,13 @@ Duration ClockGuard::compute_trailing_offset(Time now, const OffsetInterval& med
 }
 
 bool ClockGuard::may_have_late_stamps(Time now) const {
+  // After most clocks have stepped back, the estimate stays at the median's upper bound.
+  const Duration min_offset = std::min(estimate_.offset.lower, estimate_.leading_offset);
   for (size_t node = 0; node < samples_.size(); ++node) {
     const Sample& sample = samples_[node];
     if (node == node_ || !topology_.nodes[node].is_active()) continue;
     if (sample.expiry_time <= now) return true;
-    if (sample.has_estimate && sample.best_offset.upper + sample.lead < estimate_.offset.lower) return true;
+    if (sample.has_estimate && sample.best_offset.upper + sample.lead < min_offset) return true;
   }
   return false;
 }
