@@ -8,9 +8,12 @@ Copies that lag get catch-up files instead, but an archiver got them only while 
 **Fix.** The epochs after each archive's last reported one also move to catch-up files, which need no index, while those and the segments stay within `log_retention` and the spare disk space.
 A purge waits for an absent archiver whose epochs are in such files, as it does for segments, and removes them after that hour. A sparse index was the alternative, but every read and the recovery use the locations.
 
-**Tests.** `SmallEpochTest.*`, all four of which fail without the archives' positions. On real nodes with 512 MiB, with the archivers paused for 60 s of 20,000 payments a second and the audit, the archive had a gap of 95 s before, and has none now.
+**Tests.** `SmallEpochTest.*`, whose first four fail without the archives' positions. On real nodes with 512 MiB, with the archivers paused for 60 s of 20,000 payments a second and the audit, the archive had a gap of 95 s before, and has none now.
 The files were gone 45 s after the archivers had resumed.
+
+**The first fix was incomplete,** as a tester (a model) showed with a rolling restart: a node read its list of archives only at the first tick of its timer, and had removed the files by then. It now reads it before it opens the log.
+`SmallEpochTest.RestartKeepsTheFiles` fails without that.
 
 **Cost.** A node whose index is full copies each epoch once more while its archivers are absent. After a restart it does not know their positions, and copies all epochs until one reports.
 
-**Not covered.** Files for a copy that is absent count against the same limit, so a long outage of a node can leave no room for an absent archiver.
+**Not covered.** Before `finalize-upgrade` that list is not stored, so a restart of all copies during the archivers' absence still removes the files. Files for a copy that is absent count against the same limit, so a long outage of a node can leave no room for an absent archiver.

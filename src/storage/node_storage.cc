@@ -46,6 +46,9 @@ class DiskNodeStorage final : public NodeStorage {
     free_full_volumes();
     take_waiver();
     record_ = directory_.recover_record();
+    // The log would otherwise remove the catch-up files of absent archivers. Below kVersion6, this only
+    // reads.
+    replica_exporter_.get_archiver_positions().sync_file(directory_.get_log_directory(), kVersion5);
     recover_replicas();
     directory_.mark_log_used();
     recovered_sequence_ = log_->get_synced_sequence();

@@ -323,6 +323,16 @@ TEST_F(SmallEpochTest, AbsentArchiverGetsTheRetentionAndNoMore) {
   wait_for_removal();
 }
 
+TEST_F(SmallEpochTest, RestartKeepsTheFiles) {
+  write_small_epochs();
+  wait_until([&] { return path_exists(node_.get_log_directory() / "archived-shards"); });
+  // The node then retires segments before the first tick of its timer.
+  node_.config.options.snapshot_timeout = std::chrono::hours(1);
+  node_.reopen();
+  write_small_epochs();
+  EXPECT_EQ(count_readable_epochs(2), last_index_ - 1);
+}
+
 TEST_F(SmallEpochTest, FilesAreRemovedOnceTheArchiveHasThem) {
   write_small_epochs();
   EXPECT_FALSE(list_catch_up_files().empty());
