@@ -154,3 +154,8 @@ This reader, a model, had written none of these changes. A verdict comes from re
 | `FullLimitMemoryTest` | **Deleted.** The same load now runs under half the budget. No test covers 512 MiB, which is the workaround of bug 58. |
 | The feed's start after a corrected jump (`e304c125`) | **Stricter.** It keeps both assertions, and adds feeds that span the jump. It waits for another value of the node's time, because that now includes the stamps' lead. |
 | The expected failures of bugs 352 and 215 | **Stricter.** Their cases now assert the right answer, and the remainder of 215 has a new one. |
+| `RestartedNodeAllowsNothing` | **Stricter.** It is the former expected failure, with all peers stopped too, and demands the denial. |
+| `NewNodeTakesNoIncarnationFromAPeer` | **New, and replaces no check.** It demands both that the node serves and that it has another incarnation. |
+| `MemoryPlanTest`, the limit on appends | **A change of the product.** The limit is now for a node and not for a home, so its values are three times the old ones. The case of six homes left this test with that division. |
+| `TableWithTheContentOfAnOlderOneIsNeverServed`, for a tester's script | **As strict.** It has the same damage, asserts the equal sizes, and demands 120 and then 121, the latter from another copy. It kills the node that the script stopped. |
+| The fixture of `FeedClockTest` | **As strict.** It follows a signature. |
