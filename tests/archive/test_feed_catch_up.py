@@ -16,6 +16,7 @@ from archive_support import (
     PROGRAM,
     SITES,
     connect_client,
+    find_free_ports,
     is_restorable,
     read_status,
     run_archiver,
@@ -24,8 +25,10 @@ from archive_support import (
     wait_until,
 )
 from s3_mock import run_s3_mock
+from test_feed_faults import read_batches
 
 from tideline import Transaction
+from tideline.v1 import feed_pb2
 
 URL = "s3://backups/payments"
 SHARD_COUNT = 20
@@ -92,6 +95,25 @@ def test_a_search_may_outlast_the_timeout_for_a_silent_server(cluster, from_olde
         options = ["--from", "oldest" if from_oldest else cursor, "--until", end_cursor, "--timeout=120"]
         assert f'"{name}"' in cluster.run_command("feed", *options)
         assert len(delayed_prefixes) == SHARD_COUNT
+
+
+def test_a_stream_from_the_oldest_instant_waits_for_the_first_upload(cluster):
+    hidden_prefixes = set()
+    [port] = find_free_ports(1)
+
+    def hide_logs_once(request):
+        if is_feed_list(request) and request.query["prefix"] not in hidden_prefixes:
+            hidden_prefixes.add(request.query["prefix"])
+            request.query["prefix"] += "absent"
+
+    with run_s3_mock() as server, run_archiver(cluster, URL, f"--feed-port={port}", name="first-upload"):
+        write_history(cluster, URL, "first-upload")
+        server.find_error = hide_logs_once
+        request = feed_pb2.FeedRequest(from_oldest=True, until_present=True)
+        batches = read_batches(f"127.0.0.1:{port}", request)
+        request_ids = [transaction.request_id for batch in batches for transaction in batch.transactions]
+        assert b"first-upload" in request_ids
+        assert len(hidden_prefixes) == SHARD_COUNT
 
 
 def test_a_search_without_progress_reaches_the_timeout_of_the_consumer(cluster):

@@ -1,6 +1,7 @@
 #include "archive/feed/shard_log.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "archive/archive_error.h"
 #include "archive/clock_text.h"
@@ -16,6 +17,9 @@ constexpr size_t kPageSize = 64;
 constexpr size_t kMaxOverlapCount = 1000;
 // A reader that is this many epochs behind tries the archive, which spares the disks of the nodes.
 constexpr EpochIndex kArchiveLag = 8192;
+// An archiver serves the feed shortly before its first upload has ended.
+constexpr Duration kFirstLogPollInterval = std::chrono::milliseconds(100);
+constexpr int kMaxFirstLogPollCount = 10;
 
 }  // namespace
 
@@ -76,7 +80,11 @@ uint64_t ShardLog::find_oldest_clock() {
 }
 
 LogCursor ShardLog::read_oldest_state() const {
-  const std::vector<LogName> logs = archive_.list_logs(shard_, 0, kPageSize);
+  std::vector<LogName> logs = archive_.list_logs(shard_, 0, kPageSize);
+  for (int count = 0; logs.empty() && count < kMaxFirstLogPollCount; ++count) {
+    std::this_thread::sleep_for(kFirstLogPollInterval);
+    logs = archive_.list_logs(shard_, 0, kPageSize);
+  }
   if (logs.empty()) throw_error<UnavailableError>("the archive has no log of shard {} yet", shard_);
   return read_start(std::ranges::min(logs, {}, &LogName::first_index));
 }
