@@ -3,7 +3,6 @@ package tideline
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"math/big"
 	"os"
@@ -33,15 +32,11 @@ func LoadTLSConfig(caFile, certificateFile, keyFile string) (*tls.Config, error)
 		mutex.Lock()
 		defer mutex.Unlock()
 		newConfig, err := readTLSFiles(caFile, certificateFile, keyFile)
-		if errors.Is(err, errRevocationSyntax) {
-			refusingConfig := latestConfig.Clone()
-			refusingConfig.VerifyConnection = func(tls.ConnectionState) error { return err }
-			return refusingConfig, nil
+		if err != nil {
+			// The files are unusable in the middle of a renewal.
+			return addRevocations(latestConfig, caFile), nil
 		}
-		// The files are unusable in the middle of a renewal.
-		if err == nil {
-			latestConfig = newConfig
-		}
+		latestConfig = newConfig
 		return latestConfig, nil
 	}
 	return config, nil
@@ -79,17 +74,37 @@ func readTLSFiles(caFile, certificateFile, keyFile string) (*tls.Config, error) 
 	if err != nil {
 		return nil, fmt.Errorf("tideline: certificateFile %q and keyFile %q: %w", certificateFile, keyFile, err)
 	}
-	checkRevocation := func(state tls.ConnectionState) error {
-		if serial := state.PeerCertificates[0].SerialNumber; revokedSerials[serial.String()] {
-			return fmt.Errorf("the server's certificate %X is revoked", serial)
-		}
-		return nil
-	}
-	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}, VerifyConnection: checkRevocation}, nil
+	verifyConnection := func(state tls.ConnectionState) error { return checkRevocation(state, revokedSerials) }
+	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}, VerifyConnection: verifyConnection}, nil
 }
 
-// A malformed revocation could mean any server.
-var errRevocationSyntax = errors.New("expected revoked_serial=HEX")
+// addRevocations returns a copy of previous that also applies the revocations of caFile, if that is readable.
+func addRevocations(previous *tls.Config, caFile string) *tls.Config {
+	authority, err := os.ReadFile(caFile)
+	if err != nil {
+		return previous
+	}
+	revokedSerials, err := parseRevokedSerials(string(authority))
+	config := previous.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		// A malformed revocation could mean any server.
+		if err != nil {
+			return fmt.Errorf("tideline: caFile %q %w", caFile, err)
+		}
+		if err := checkRevocation(state, revokedSerials); err != nil {
+			return err
+		}
+		return previous.VerifyConnection(state)
+	}
+	return config
+}
+
+func checkRevocation(state tls.ConnectionState, revokedSerials map[string]bool) error {
+	if serial := state.PeerCertificates[0].SerialNumber; revokedSerials[serial.String()] {
+		return fmt.Errorf("the server's certificate %X is revoked", serial)
+	}
+	return nil
+}
 
 var revocationPattern = regexp.MustCompile(`^revoked_serial=([0-9A-Fa-f]+)$`)
 
@@ -102,7 +117,7 @@ func parseRevokedSerials(authority string) (map[string]bool, error) {
 		}
 		match := revocationPattern.FindStringSubmatch(strings.Join(strings.Fields(line), ""))
 		if match == nil {
-			return nil, fmt.Errorf("has %q; %w", line, errRevocationSyntax)
+			return nil, fmt.Errorf("has %q; expected revoked_serial=HEX", line)
 		}
 		serial, _ := new(big.Int).SetString(match[1], 16)
 		serials[serial.String()] = true

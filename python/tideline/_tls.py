@@ -1,5 +1,6 @@
 """The TLS files of a client, and its check for revoked servers."""
 
+import contextlib
 import re
 import ssl
 from pathlib import Path
@@ -26,6 +27,7 @@ class TlsFiles:
     def __init__(self, tls: TlsOptions) -> None:
         self._paths = [Path(path).absolute() for path in (tls.ca_file, tls.key_file, tls.certificate_file)]
         self._contents: list[bytes] = []
+        self._credentials: Credentials
         self._load_files()
         if self._credentials.revocation_error:
             raise ValueError(self._credentials.revocation_error)
@@ -35,8 +37,15 @@ class TlsFiles:
         try:
             self._load_files()
         except (OSError, ValueError):
-            pass
+            with contextlib.suppress(OSError):
+                self._add_revocations()
         return self._credentials
+
+    def _add_revocations(self) -> None:
+        serials, error = _parse_revocations(self._paths[0], self._paths[0].read_bytes())
+        serials |= self._credentials.revoked_serials
+        self._credentials = Credentials(self._credentials.channel_credentials, serials, error)
+        self._contents = []
 
     def _load_files(self) -> None:
         contents = [path.read_bytes() for path in self._paths]
@@ -51,14 +60,20 @@ class TlsFiles:
         except ssl.SSLError:
             message = f"TLS files '{certificate_path}' and '{key_path}' are not a certificate and its key"
             raise ValueError(message) from None
-        serials, error = set(), ""
-        for line in re.findall(".*revoked_.*", contents[0].decode("latin-1")):
-            if match := re.fullmatch(r"revoked_serial=([0-9A-Fa-f]+)", "".join(line.split())):
-                serials.add(int(match[1], 16))
-            else:
-                error = f"TLS file '{ca_path}' has {line!r}; expected revoked_serial=HEX"
-        self._credentials = Credentials(grpc.ssl_channel_credentials(*contents), frozenset(serials), error)
+        serials, error = _parse_revocations(ca_path, contents[0])
+        self._credentials = Credentials(grpc.ssl_channel_credentials(*contents), serials, error)
         self._contents = contents
+
+
+def _parse_revocations(ca_path: Path, content: bytes) -> tuple[frozenset[int], str]:
+    """Return the revoked serial numbers, and the description of a malformed revocation or ""."""
+    serials, error = set(), ""
+    for line in re.findall(".*revoked_.*", content.decode("latin-1")):
+        if match := re.fullmatch(r"revoked_serial=([0-9A-Fa-f]+)", "".join(line.split())):
+            serials.add(int(match[1], 16))
+        else:
+            error = f"TLS file '{ca_path}' has {line!r}; expected revoked_serial=HEX"
+    return frozenset(serials), error
 
 
 def _split_der_element(data: bytes) -> tuple[bytes, bytes]:

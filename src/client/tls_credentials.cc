@@ -100,6 +100,17 @@ std::shared_ptr<grpc::ChannelCredentials> add_revocation_check(
                        std::make_unique<RevocationCheck>(std::move(serials), std::move(error))));
 }
 
+// Returns `previous` with the revocations of tls.ca_file too, if that is readable.
+std::shared_ptr<grpc::ChannelCredentials> add_current_revocations(
+    const TlsOptions& tls, const std::shared_ptr<grpc::ChannelCredentials>& previous) try {
+  std::set<std::string> serials = list_revoked_serials(tls, read_pem_file(tls.ca_file));
+  return serials.empty() ? previous : add_revocation_check(previous, std::move(serials));
+} catch (const RevocationSyntaxError& error) {
+  return add_revocation_check(previous, {}, error.what());
+} catch (const std::invalid_argument&) {
+  return previous;
+}
+
 }  // namespace
 
 std::shared_ptr<grpc::ChannelCredentials> load_tls_credentials(const TlsOptions& tls) {
@@ -121,10 +132,8 @@ std::shared_ptr<grpc::ChannelCredentials> load_tls_credentials(const TlsOptions&
 std::shared_ptr<grpc::ChannelCredentials> reload_tls_credentials(
     const TlsOptions& tls, std::shared_ptr<grpc::ChannelCredentials>& previous) try {
   return previous = load_tls_credentials(tls);
-} catch (const RevocationSyntaxError& error) {
-  return add_revocation_check(previous, {}, error.what());
 } catch (const std::invalid_argument&) {
-  return previous;
+  return add_current_revocations(tls, previous);
 }
 
 }  // namespace tideline::client

@@ -114,16 +114,32 @@ def test_running_client_reads_a_revocation_when_it_reconnects(client, start_node
     assert [len(node.sends) for node in nodes] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue 415")
-def test_running_client_reads_a_revocation_while_its_key_is_absent(client, start_node, authority):
+@pytest.mark.parametrize("defect", ["absent_key", "mismatched_key", "missing_newline"])
+def test_running_client_reads_a_revocation_while_its_files_are_unusable(
+    client, start_node, authority, defect
+):
     [node] = start_nodes(start_node, authority, "tokyo")
     client.connect(node, tls=make_tls_options(authority), failover_timeout_ms=120_000)
     client.commit(DEPOSIT)
+    authority_path, key_path = authority.get_path("ca.crt"), authority.get_path("client-client.key")
+    original_contents = {path: path.read_bytes() for path in (authority_path, key_path)}
+    if defect == "absent_key":
+        key_path.unlink()
+    elif defect == "mismatched_key":
+        shutil.copy(authority.get_path("node-oregon-1.key"), key_path)
+    else:
+        authority_path.write_bytes(original_contents[authority_path].rstrip())
     authority.revoke_node("tokyo")
-    authority.get_path("client-client.key").unlink()
     node.stop_server()
     node.start_server()
-    assert client.submit(DEPOSIT).wait_for_result().outcome != "committed"
+    call = client.submit(DEPOSIT)
+    # A client that ignores the line reconnects in this time.
+    time.sleep(1)
+    assert len(node.sends) == 1
+    for path, content in original_contents.items():
+        path.with_suffix(".new").write_bytes(content)
+        path.with_suffix(".new").replace(path)
+    assert call.wait_for_result().outcome == "committed"
 
 
 def test_malformed_revocation_is_an_error(client, authority):

@@ -11,6 +11,11 @@ interface TlsState {
   revokedSerials: Set<bigint>;
 }
 
+interface Authority {
+  content: Buffer;
+  revokedSerials: Set<bigint>;
+}
+
 /** Such a line could mean any server. */
 class RevocationSyntaxError extends Error {}
 
@@ -32,7 +37,7 @@ export class TlsFiles {
     const { caFile, certificateFile, keyFile } = tls;
     try {
       this.#paths = { caFile: resolve(caFile), certificateFile: resolve(certificateFile), keyFile: resolve(keyFile) };
-      this.#state = this.#readFiles();
+      this.#state = this.#loadState(this.#readAuthority());
     } catch (cause) {
       throw new Error(`cannot load ${JSON.stringify({ caFile, certificateFile, keyFile })}: ${cause}`, { cause });
     }
@@ -40,7 +45,10 @@ export class TlsFiles {
 
   reloadCredentials(serverName: string): grpc.ChannelCredentials {
     try {
-      this.#state = this.#readFiles();
+      const authority = this.#readAuthority();
+      // They also apply to the previous context, which stays in use if #loadState throws.
+      for (const serial of authority.revokedSerials) this.#state.revokedSerials.add(serial);
+      this.#state = this.#loadState(authority);
     } catch (error) {
       if (error instanceof RevocationSyntaxError) {
         return grpc.credentials.createFromSecureContext(this.#state.context, { checkServerIdentity: () => error });
@@ -55,19 +63,19 @@ export class TlsFiles {
     return grpc.credentials.createFromSecureContext(context, { checkServerIdentity: checkCertificate });
   }
 
-  #readFiles(): TlsState {
-    const { caFile, certificateFile, keyFile } = this.#paths;
-    const authority = readFileSync(caFile);
+  #readAuthority(): Authority {
+    const content = readFileSync(this.#paths.caFile);
+    const lines = content.toString().match(/.*revoked_.*/g);
+    return { content, revokedSerials: new Set(lines?.map(parseRevokedSerial)) };
+  }
+
+  #loadState({ content, revokedSerials }: Authority): TlsState {
+    const { certificateFile, keyFile } = this.#paths;
     // Node.js would ignore a file without a certificate. This throws for one.
-    new X509Certificate(authority);
+    new X509Certificate(content);
     return {
-      context: createSecureContext({ ca: authority, key: readFileSync(keyFile), cert: readFileSync(certificateFile) }),
-      revokedSerials: new Set(
-        authority
-          .toString()
-          .match(/.*revoked_.*/g)
-          ?.map(parseRevokedSerial),
-      ),
+      context: createSecureContext({ ca: content, key: readFileSync(keyFile), cert: readFileSync(certificateFile) }),
+      revokedSerials,
     };
   }
 }

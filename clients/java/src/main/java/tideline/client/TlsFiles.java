@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -50,7 +51,7 @@ final class TlsFiles {
   }
 
   private static final class RevocationChecker extends PKIXCertPathChecker {
-    private final Set<BigInteger> serials = new HashSet<>();
+    private final Set<BigInteger> serials = ConcurrentHashMap.newKeySet();
 
     @Override
     public void check(Certificate certificate, Collection<String> criticalExtensions)
@@ -81,6 +82,7 @@ final class TlsFiles {
   private final Path keyFile;
   private List<String> contents;
   private ChannelCredentials credentials;
+  private RevocationChecker checker;
 
   TlsFiles(Path caFile, Path certificateFile, Path keyFile) throws IOException {
     this.caFile = caFile;
@@ -102,31 +104,43 @@ final class TlsFiles {
 
   private void loadFiles() throws IOException {
     String authority = Files.readString(caFile, ISO_8859_1);
+    Set<BigInteger> serials = parseRevokedSerials(authority);
+    // They also apply to the previous credentials, which stay in use if the rest of this method fails.
+    if (checker != null && checker.serials.addAll(serials))
+      contents = null;
     String chain = Files.readString(certificateFile, ISO_8859_1);
     String key = Files.readString(keyFile, ISO_8859_1);
     if (List.of(authority, chain, key).equals(contents))
       return;
+    var newChecker = new RevocationChecker();
+    newChecker.serials.addAll(serials);
     try {
       if (!isKeyPair(parseCertificates(certificateFile, chain).get(0).getPublicKey(), key))
         throw new IOException(certificateFile + " and " + keyFile + " are not a certificate and its PKCS #8 key");
       credentials = TlsChannelCredentials.newBuilder()
-                        .trustManager(makeTrustManagers(authority))
+                        .trustManager(makeTrustManagers(authority, newChecker))
                         .keyManager(openText(chain), openText(key))
                         .build();
     } catch (GeneralSecurityException | IllegalArgumentException exception) {
       throw new IOException("cannot use " + List.of(caFile, certificateFile, keyFile) + ": " + exception, exception);
     }
+    checker = newChecker;
     contents = List.of(authority, chain, key);
   }
 
-  private TrustManager[] makeTrustManagers(String authority) throws IOException, GeneralSecurityException {
-    var checker = new RevocationChecker();
+  private Set<BigInteger> parseRevokedSerials(String authority) throws RevocationSyntaxException {
+    Set<BigInteger> serials = new HashSet<>();
     for (String line : authority.lines().filter(line -> line.contains("revoked_")).toList()) {
       Matcher matcher = REVOCATION.matcher(line.replaceAll("\\s", ""));
       if (!matcher.matches())
         throw new RevocationSyntaxException(caFile + " has \"" + line + "\"; expected revoked_serial=HEX");
-      checker.serials.add(new BigInteger(matcher.group(1), 16));
+      serials.add(new BigInteger(matcher.group(1), 16));
     }
+    return serials;
+  }
+
+  private TrustManager[] makeTrustManagers(String authority, RevocationChecker newChecker)
+      throws IOException, GeneralSecurityException {
     Set<TrustAnchor> anchors = parseCertificates(caFile, authority)
                                    .stream()
                                    .map(certificate -> new TrustAnchor(certificate, null))
@@ -134,7 +148,7 @@ final class TlsFiles {
     var parameters = new PKIXBuilderParameters(anchors, null);
     // The built-in check needs a CRL or an OCSP server.
     parameters.setRevocationEnabled(false);
-    parameters.addCertPathChecker(checker);
+    parameters.addCertPathChecker(newChecker);
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(new CertPathTrustManagerParameters(parameters));
     return factory.getTrustManagers();
