@@ -1,7 +1,8 @@
 # Where the time goes
 
 The first table, for release `114eb441` and `payments` at 1,000,000/s. **Twenty servers mostly wait, and their tail comes from one or two servers that lack CPU time. One machine spends
-3.3 times the limit on CPU, and its requests mostly wait for ticks.** Times are in ms unless stated. All runs below confirmed every arrival and passed their audits, except the discarded one.
+3.3 times the limit on CPU, and its requests mostly wait for ticks.** Times are in ms unless stated. All runs of that release confirmed every arrival and passed their audits, except the discarded one.
+[The tables of 0.4.0](#after-040) follow those of `114eb441`.
 
 ## Questions
 
@@ -159,9 +160,105 @@ A first attempt on another machine of 32 cores is discarded. It had 2.6 cores of
    locks and the disk set the p99.
 4. **CPU on many servers** is 44 us, and the front end, the transport and the log take 18 of it instead of 3.4. Smaller batches and TLS were not measured apart.
 
+## After: 0.4.0
+
+**Twenty servers still mostly wait, and still for the machines that lack CPU time. But the protocol no longer multiplies that delay: it adds 32 ms to the slowest requests, instead of 540.**
+The method is the same. The servers ran `739354d8` without a profile, with four generators on each generator machine, and were traced once. They were other machines than before, with less steal time at the top, and no run
+of `114eb441` shared them. So the sums do not compare the code; the shares say more. Every sample got a path, and their p50 and p99 (32.1; 137) match the benchmark's (32.3; 139).
+One machine ran the default build with the patch added after its profile was recorded. Its columns show the first of three runs, of `4d30a1be`, with 28,264 samples. The other two ran `c9981f50` on another machine, passed their audits, but **did not confirm every arrival**.
+
+| | Limit | Twenty servers, 57,141 samples | One machine, three traced runs |
+|---|---|---|---|
+| Excess p50 | About 1 | 32 | 21; 38; 332 |
+| Excess p99 | About 3 | 139 | 119; infinite; infinite |
+| Provisional answer p50 | Under 1 | 11.8 | 5.9; 4.2; 215 |
+| Server CPU per transaction, us | 5.6 | 37.4 | 16.9; 16.2; 20.8 |
+| A UDP echo between sites above its minimum: p50, p99 | 0 | 4.3, 45 | |
+| Steal time in cores: mean, highest | 0 | 1.5, 3.6 | 2.5; 0.03; 12.7 |
+
+| Phase | 20 servers: typical | Slowest | p50 by server | p99 by server | One machine: typical | Slowest | p99 by node: half; last |
+|---|---|---|---|---|---|---|---|
+| Client, until the front end has read it | 6.1 | **32** | 3.8; 8.7; 11 | 20; 55; 64 | 2.2 | 5.4 | 5.7; 7.1 |
+| Gateway's queue | 1.3 | 9 | 0.9; 1.5; 2.1 | 5.8; 19; 28 | 1.4 | 2.3 | 5.2; 5.5 |
+| Origin, with its queue and the hop to it | 0.1 | 8 | 0.1; 0.1; 0.1 | 0.5; 11; 38 | 0.1 | 2.0 | 1.8; 2.4 |
+| Reading rows (2% of requests) | 0.0 | 0 | 1.5; 1.9; 2.9 | 5.0; 23; 36 | 0.0 | 0.1 | 5.8; 6.5 |
+| Locks (0.1%) | 0 | 7 | 122; 215; 266 | 158; 232; 266 | 0 | 17.4 | 226; 312 |
+| Resends and retries (none) | 0 | 0 | | | 0 | 0 |  |
+| Votes that `lag_isolation` withholds (0.1%) | 0 | 16 | 105; 145; 159 | 125; 289; 330 | 0 | 37.5 | 174; 257 |
+| Decider, with the hops to and from it (30%) | 2.1 | 25 | 2.3; 4.2; 6.3 | 21; 55; 104 | 0.9 | 5.8 | 7.9; 9.1 |
+| Sealing | 0.4 | 3 | 0.2; 0.3; 0.4 | 3.1; 10; 15 | 0.5 | 1.3 | 3.5; 3.7 |
+| Link, until the follower's worker has the epoch | **6.2** | 20 | 2.0; 3.2; 8.0 | 17; 36; 46 | 3.1 | 4.2 | 6.3; 7.1 |
+| Sync, with its queue | 2.6 | 4 | 1.5; 2.8; 5.7 | 11; 29; 32 | **5.2** | **60.6** | 71; 85 |
+| Publication, until the gateway confirms | **7.0** | **36** | 2.6; 4.1; 4.5 | 18; 44; 55 | 4.6 | 10.3 | 8.7; 10 |
+| Answer, until the client has it | 6.0 | 26 | 5.2; 7.7; 10 | 29; 41; 59 | 2.9 | 11.5 | 15; 20 |
+| A longer route than the floor's | 0.2 | 8 | | | 0 | 14.6 |  |
+| **Excess**, by gateway | **32.1** | **193** | 31; 51; 63 | 109; 162; 275 | **20.8** | **173** | 117; 136 |
+
+| What the request waited for | 20 servers: typical | Slowest | One machine: typical | Slowest |
+|---|---|---|---|---|
+| Computing: its worker runs | 1.4 (4%) | 9 | 2.9 (14%) | 9.4 |
+| Its worker is in an iteration, but off the CPU | 0.3 (1%) | 13 | 0.3 (1%) | 4.2 |
+| Sending: from socket to socket, and the link's rate limit | 7.0 (22%) | 41 | 1.0 (5%) | 2.0 |
+| Sending: the generator, and the client's connection | 11.0 (34%) | 48 | 3.4 (17%) | 10.5 |
+| Disk: the sync, and reading rows | 1.4 (4%) | 2 | 2.9 (14%) | 34.6 |
+| Waiting for a worker's next iteration | 4.6 (14%) | 16 | 3.5 (17%) | 5.9 |
+| Waiting for the transport to read its socket | 2.6 (8%) | 12 | 2.1 (10%) | 3.4 |
+| Waiting for the frame's flush, the log's thread and the front end | 3.6 (11%) | 19 | 4.8 (23%) | 33.3 |
+| Waiting in the protocol: locks, resends, withheld votes, longer routes | 0.2 (1%) | 32 | 0.0 (0%) | 69.5 |
+
+| Cores | A server of 8 cores: half; 90%; last | All 20 | One machine |
+|---|---|---|---|
+| Computing: workers | 1.09; 1.24; 1.28 | 21.3 | 11.8 |
+| Sending: front end | 0.41; 0.45; 0.46 | 8.2 | 1.8 |
+| Sending: the transport's thread | 0.04; 0.09; 0.14 | 0.9 | 0.05 |
+| Disk: the log's thread | 0.19; 0.22; 0.23 | 3.7 | 0.7 |
+| Disk: flushes and statements | About 0.15 | 3.1 | 2.6 |
+| Outside the servers | 1.29; 1.36; 1.40 | 24 | 3.3 |
+| Idle, waiting for the disk | 0.19; 0.21; 0.22 | 4 | 2.3 |
+| Idle | 3.3; 3.9; 4.5 | 61 | 8.4 |
+| **Steal time** | **1.0; 2.9; 3.6** | **30** | 2.5 |
+
+### Why the last ones were last
+
+| Highest mean steal time of a machine on the path, cores | Of all requests | Of the slowest 1% | Excess p50 | p99 |
+|---|---|---|---|---|
+| Under 1 | 4% | 1% | 17 | 83 |
+| 1 to 2 | 31% | 4% | 25 | 85 |
+| 2 to 3 | 45% | 23% | 34 | 119 |
+| Over 3 | 20% | **72%** | 51 | 212 |
+
+- The longest step of a slowest request was the client's connection in 37%, the network in 25%, a worker in 12%, a withheld vote in 11%, a lock in 5%, and never a resend. 91 sends were refused, instead of 698,000.
+- That step was on the two servers with over 3 cores of steal time in 65%. The controller moved six copies away from one of them after about 20 s, and none from the other. It made no balancing move.
+- **One machine.** The host disturbed all three runs, so they do not show the tail of a quiet machine, where [10 s at this rate](measurements-of-0.4.0.md#against-114eb441) had a p99 of 20.
+  In run 1, syncs took up to 109 ms. The sync or its queue was the longest step for 52% of the slowest, a withheld vote for 27% and a lock for 12%, and 93% of them arrived in ten intervals of 250 ms.
+  In run 2, all five nodes had a sync p99 of 37 to 40 ms and a maximum near 290, as in [the disk's episodes](disk-contention.md#3-the-disk-slows-down-by-itself). Resends then made up the tail, and 1.7% of the samples were not confirmed.
+  Run 3 lost 12.7 cores. No profile by component was taken.
+- **CPU on one machine.** In run 2, without steal time, the workers used 11.3 of the 16.2 us, against a limit of 2.5. The flushes used 1.8, the front end 1.8, the log and the transport 0.6, and statements 0.4.
+  So the workers alone exceed the target of 11 us at this rate.
+
+### The two targets of twenty servers
+
+The same machines then restarted without the patch, and made three runs of 80 s at 1,000,000/s. At 30 s, Tokyo's four servers got SIGSTOP. They were killed, and restarted at 50 s with an empty page cache.
+Tokyo's clients kept sending. Every arrival was confirmed, and every audit passed. The figures of the healthy part are medians over its intervals of 250 ms.
+
+| Run | Healthy: p50; p99 | Echo p99 | p99 above it (target 15) | Largest healthy excess | Steal time: mean; highest server; Tokyo's generators | Largest excess through the loss (target 1,500) | Revoked | Server CPU, us |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 35; 245 | 50 | **195** | 1,540 | 1.4; 3.3; 4.9 | **5,046** | 33,114 | 40.4 |
+| 2 | 38; 135 | 37 | **99** | 950 | 1.3; 3.5; 3.3 | **2,851** | 37,928 | 39.9 |
+| 3 | 41; 232 | 80 | **152** | 6,357 | 1.7; 4.5; 2.3 | **4,325** | 44,169 | 40.1 |
+
+**Both are missed,** by more than in [the two earlier runs](slow-servers.md#against-114eb441), whose machines had an echo of 36 and 42. The traced run was 80 above its echo. Without a control, these runs cannot tell
+whether the machines or the code made that difference. Run 1 also began just after 30 balancing moves, which followed the restart.
+
+- **The p99.** Sockets, tunnels and the client's connection take 56% of the typical request, and 46% of the slowest. Only 4% of the paths avoided every machine with a core of steal time. Even those had a p99 of 38 above the echo, and the quiet
+  single machine has about 20. So the target needs both machines without steal time and fewer hand-overs between threads.
+- **The loss of a site.** The slowest requests were those of Tokyo's clients, whose p99 over a whole run was 1.0 to 2.9 s, against at most 0.33 s elsewhere. In run 2, no other site's request exceeded 1.7 s. In run 1, their machine had lost
+  4.9 of its 8 cores, and their backlog lasted 16 s. [The client's failover](slow-servers.md#what-a-lost-site-costs) alone takes 1.5 to 1.9 s.
+- The 6.4 s of run 3 came without a fault. One server reported `worker_late` and `slow_links` and handed two shards over, and the p99 stayed above 1 s for 5 s.
+
 ## Repeating it
 
-[where-the-time-goes/](where-the-time-goes) has the patch and the scripts, which need Python 3.11, and `perf` for profiles. The patch applies to `114eb441`; use `git apply --3way` on later commits.
+[where-the-time-goes/](where-the-time-goes) has the patch and the scripts, which need Python 3.11, and `perf` for profiles. The patch applies to 0.4.0. This directory at `fc6fe5e4` has the one for `114eb441`.
 
 ```bash
 scripts=journal/decisions/where-the-time-goes
