@@ -16,4 +16,4 @@ The files were gone 45 s after the archivers had resumed.
 
 **Cost.** A node whose index is full copies each epoch once more while its archivers are absent. After a restart it does not know their positions, and copies all epochs until one reports.
 
-**Not covered.** Before `finalize-upgrade` that list is not stored, so a restart of all copies during the archivers' absence still removes the files. Files for a copy that is absent count against the same limit, so a long outage of a node can leave no room for an absent archiver.
+**Not covered.** Before `finalize-upgrade` that list is not stored, so a restart of all copies during the archivers' absence still removes the files (`SmallEpochTest.ExpectedFailureIfANodeRestartsBeforeTheUpgradeIsFinalized`). Files for a copy that is absent count against the same limit, so a long outage of a node can leave no room for an absent archiver.

@@ -333,6 +333,20 @@ TEST_F(SmallEpochTest, RestartKeepsTheFiles) {
   EXPECT_EQ(count_readable_epochs(2), last_index_ - 1);
 }
 
+// Known issue 390.
+TEST_F(SmallEpochTest, ExpectedFailureIfANodeRestartsBeforeTheUpgradeIsFinalized) {
+  node_.close();
+  std::filesystem::remove(node_.get_log_directory() / "archived-shards");
+  node_.config.get_cluster_version = [] { return kVersion5; };
+  reopen_with_paused_archiver();
+  write_small_epochs();
+  EXPECT_EQ(count_readable_epochs(2), last_index_ - 1);
+  node_.reopen();
+  write_small_epochs();
+  wait_for_removal();
+  EXPECT_EQ(count_readable_epochs(2), 0);
+}
+
 TEST_F(SmallEpochTest, FilesAreRemovedOnceTheArchiveHasThem) {
   write_small_epochs();
   EXPECT_FALSE(list_catch_up_files().empty());
