@@ -59,6 +59,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Execution without overlay keys](decisions/keyless-execution.md)
 - [Stamps that understate the time](decisions/late-stamps.md)
 - [What a partition makes impossible](decisions/limits-of-partitions.md)
+- [What a small budget refuses](decisions/limits-of-small-budgets.md)
 - [Links that fail while they look connected](decisions/link-failures.md)
 - [The load generator and its audit](decisions/load-generator.md)
 - [Controlling the processes of a local cluster](decisions/local-cluster.md)
