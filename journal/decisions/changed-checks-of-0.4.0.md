@@ -159,3 +159,4 @@ This reader, a model, had written none of these changes. A verdict comes from re
 | `MemoryPlanTest`, the limit on appends | **A change of the product.** The limit is now for a node and not for a home, so its values are three times the old ones. The case of six homes left this test with that division. |
 | `TableWithTheContentOfAnOlderOneIsNeverServed`, for a tester's script | **As strict.** It has the same damage, asserts the equal sizes, and demands 120 and then 121, the latter from another copy. It kills the node that the script stopped. |
 | The fixture of `FeedClockTest` | **As strict.** It follows a signature. |
+| `test_running_client_reads_a_revocation_while_its_files_are_unusable` (`1a237c7e`) | **Wider, but it watches for less time.** It has three defects instead of one, forbids any send to the revoked node, and demands a recovery. The expected failure waited for the call's timeout, and this waits 1 s, so a library that reconnects later would pass. |
