@@ -1,5 +1,6 @@
 // The expression NodeKind::kNow, and tokens on nodes that do not know the time.
 #include "model/expression.h"
+#include "scenarios/request_id_scenario.h"
 #include "scenarios/snapshot_reads.h"
 
 namespace tideline::sim {
@@ -63,6 +64,19 @@ TEST_F(ClusterTime, ShardClockThatAJumpLeftAheadExpiresNothingEarly) {
   EXPECT_EQ(send_once({make_put(tokyo_wallet_, 1)}), "committed");
   run_for(1min);
   EXPECT_EQ(send_once({make_expiry_check(10s)}), "committed");
+}
+
+// Known issue 427.
+TEST_F(ClusterTime, ExpectedFailureIfAResendReadsTheTimeOnAShardWithoutItsId) {
+  const Transaction transaction =
+      make_scoped_request("id", {make_expiry_check(1h), make_put(tokyo_wallet_, 1)}, oregon_wallet_);
+  const auto send_request = [&] { return await_outcome(cluster_->submit_transaction(kTokyo, transaction)); };
+  EXPECT_EQ(send_request(), "committed");
+  set_wall_clock_offsets(1min);
+  set_wall_clock_offsets(0h);
+  EXPECT_THAT(send_request(), HasSubstr("time_unknown"));
+  run_for(1min);
+  EXPECT_THAT(send_request(), HasSubstr("duplicate"));
 }
 
 TEST_F(ClusterTime, RestartedProcessesKeepTheTimeWithoutAMajorityOfSites) {
