@@ -68,4 +68,4 @@ A three-node cluster of `496d624` was also migrated: its balances were right, an
 These runs do not check B8 to B11, B18, T12, I14, S6, F21, M10, E9, E15, D11, U3, U4, U7, U9, C3, C7, C10 to C13, C17, O1, O9, O18, O19, L5, L11, L16, or P1 to P13.
 
 Only one reproduction or a few probes check each of T13, T15, F4, F10, F16, F18, F20, F23, M19, U2, C19 to C22, O10 to O14, O16, O17, L6, L7, L9, L10 and L14.
-Many other promises are checked in part, usually without their timing. No run had more than about 1 GB of data, and the emulated power loss keeps unsynced renames.
+Many other promises are checked in part, usually without their timing. Data sets were small, and the emulated power loss keeps unsynced renames.
