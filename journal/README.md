@@ -82,9 +82,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Epoch watermarks, dependency tracking and the consistent cut, beside published work](decisions/prior-art.md)
 - [A profile-guided build](decisions/profile-guided-build.md)
 - [The independent check of 0.3.0](decisions/promise-check-0.3.0.md)
+- [The final check of 0.4.0](decisions/promise-check-0.4.0.md)
 - [Checking the documented promises from outside](decisions/promise-check.md)
 - [The protocol core: where it departs from the first design](decisions/protocol-core.md)
 - [Release checks of 0.3.0](decisions/release-checks-0.3.0.md)
+- [The checks of the release 0.4.0](decisions/release-checks-0.4.0.md)
 - [Creating, deleting and forking replicas in a running node](decisions/replica-lifecycle.md)
 - [The fixed cost of an epoch](decisions/replication-fixed-cost.md)
 - [The rule of request ids](decisions/request-id-rule.md)
