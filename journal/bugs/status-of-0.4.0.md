@@ -7,7 +7,7 @@ Bugs from 252 on were found during the work on 0.4.0, most by its testers (model
 | Fixed | 171 to 177, 180 to 192, 194, 195, 197 to 204, 206, 210 to 214, 216 to 219, 222, 224 to 230, 233, 235 to 243, 245 to 249, 252 to 264, 266, 267, 282 to 284, 300 to 304, 311, 322, 323, 326, 328 to 332, 340 to 342, 350, 351, 353 to 357, 360, 370, 371, 380, 381, 401, 403, 406, 408, 412, 413, A13, C2, C4, C5, L4, U3, W6, W7 |
 | Fixed, with a remainder that its entry names | 170, 179, 207, 208, 220, 232, 244, 250, 251, 265, 270, 281, 293 (A14), 327, 352, 400, 402, 404, 405, 414, 415, 425, 426 |
 | Partly fixed, with an expected failure | 58, 178, 193, 196, 205, 209 (280), 215, 223, 231, 234, 324, 390, 411 |
-| Open, with an expected failure | 221, 325, 410, 427 |
+| Open, with an expected failure | 221, 325, 410, 427, 428 |
 | Open, without a test | A10 and A12, which are missed figures of speed. 407, an archiver's memory, whose excess did not repeat. |
 | A documented limit, with an expected failure | 61 |
 | No fix, for the reasons in the journal | A5, S3, W3, W5, W10, parts of S2 and S4 |

@@ -28,7 +28,7 @@ The program was that of `845f1d70`. Later commits change only tests and document
 
 | Simulator | New seeds | Failures |
 |---|---|---|
-| The final one | 57,500, from 83,000,000 | 0 |
+| The final one | 58,500, from 83,000,000 | [2](../bugs/428-two-simulator-seeds-fail.md) |
 | That of `bb7f7138`, which differs in the clock guard's estimate for feeds | 41,500, from 82,000,000 | 0 |
 
 ## The package
